@@ -6,6 +6,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 ## Design decisions
 
 - [Abandoning a site](design/abandoned-sites.md)
+- [The agent records when it does not accept a device's messages](design/agent-time.md)
 - [The cost of applying the log](design/apply-path.md)
 - [Background work](design/background-work.md)
 - [Batch once](design/batch-once.md)
@@ -65,6 +66,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Lost links](design/lost-links.md)
 - [The mailbox as the unit of scheduling](design/mailbox-scheduling.md)
 - [Each directory shard has all mailbox templates](design/mailbox-templates.md)
+- [Blocked time and marks are intervals](design/mark-intervals.md)
 - [Starting a large cluster](design/mass-start.md)
 - [The cost of a message, third attempt](design/message-cost.md)
 - [The cost of a message in the node](design/message-path.md)
@@ -295,6 +297,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A failing replacement removed a group that was still replaying](bugs/n214-replacement-removes-replaying-group.md)
 - [A takeover dropped a replayed dead letter](bugs/n215-takeover-drops-replayed-letter.md)
 - [A takeover dropped the rest of a replay that delivers](bugs/n216-takeover-drops-delivered-replay.md)
+- [N217: Loading a briefcase counted against a run](bugs/n217-load-counts-against-run.md)
 - [N218: a handler's sends to a template's match became dead letters while its site restarted](bugs/n218-template-sends-in-outage.md)
 - [N219: an exclusive reader that was opened by name missed the first messages](bugs/n219-exclusive-name-misses-messages.md)
 - [The end of a silence raised another device's alarm](bugs/n22-fan-in-false-alarm.md)
@@ -323,18 +326,47 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [SUBACK preceded the subscription](bugs/n240-early-suback.md)
 - [A restart of the agent dropped a delayed will](bugs/n241-restart-drops-will.md)
 - [N242: a script's `poll` returned `[]` after 5 s, or 200 ms on a terminal](bugs/n242-script-poll-timeout.md)
+- [N243: a later block hid an earlier silence](bugs/n243-later-block-hides-silence.md)
+- [N244: a delayed first message raised or hid an alarm](bugs/n244-delayed-first-message.md)
 - [N245: an outage during a hand-over raised an unmarked false alarm](bugs/n245-blocked-hand-over.md)
+- [N246: an attach at a relay raised an unmarked false alarm downstream](bugs/n246-attach-at-relay-false-alarm.md)
+- [N247: a node's clock that was ahead raised an unmarked false alarm](bugs/n247-clock-skew-false-alarm.md)
+- [N248: one skipped expiration discarded all later periods](bugs/n248-skip-drops-periods.md)
+- [N249: a lagging mailbox dropped the mark of a false alarm](bugs/n249-lagging-hub-drops-mark.md)
 - [The timer of a replay expired at once or never](bugs/n25-replayed-timer.md)
+- [N250: a first upload that a relay forwarded from `onTimer` raised no alarm](bugs/n250-upload-through-timer.md)
+- [N251: a sender with a relay's name caused an unmarked false alarm](bugs/n251-sender-named-like-relay.md)
+- [N252: relays shortened blocked time](bugs/n252-relays-shorten-blocked-time.md)
+- [N253: a watchdog above 20 minutes counted blocked time as a silence](bugs/n253-long-watchdog-blocked-time.md)
+- [N254: a slow start of an upload dropped periods](bugs/n254-slow-upload-drops-periods.md)
 - [N255: after a failover, a closed device marked true alarms](bugs/n255-closed-sender-marks-alarms.md)
+- [N257: a second attach did not wait for delayed messages](bugs/n257-second-attach-does-not-wait.md)
+- [N258: one group's short `maxLagMs` overrode another's default](bugs/n258-short-max-lag.md)
+- [N259: after a restart, `waitUntilHandled` missed a staged message](bugs/n259-wait-misses-staged-message.md)
 - [The upgrade dropped queued expirations](bugs/n26-format-1-expirations.md)
+- [N260: a replayed dead letter overtook staged messages](bugs/n260-dead-letter-overtakes-stage.md)
 - [A detach during a replay omitted the alarms of dead rigs](bugs/n261-detach-omits-final-alarm.md)
 - [A move during a replay delivered old alarms](bugs/n262-move-delivers-replayed-alarm.md)
 - [A pause gave a replayed watchdog a false alarm](bugs/n263-pause-causes-replayed-alarm.md)
 - [A crash of all nodes hid an earlier silence from a replay](bugs/n264-restart-hides-replayed-silence.md)
 - [A replay saw a later location](bugs/n265-replay-sees-later-location.md)
 - [A replay lacked arrivals](bugs/n266-replay-lacks-arrivals.md)
+- [N267: a later block shifted a replayed alarm](bugs/n267-block-shifts-replayed-alarm.md)
+- [N268: A change of a static field reached other groups](bugs/n268-static-change-reaches-others.md)
+- [N269: A neighbor's long run gave a backlog to later params](bugs/n269-neighbor-timeout.md)
 - [Move effects and timers waited for each other](bugs/n27-moves-and-timers-deadlock.md)
+- [N270: After a move, a stored instance had another class](bugs/n270-shifted-class-ids.md)
+- [N271: After a move, a cached frozen instance was a plain object](bugs/n271-cached-frozen-object.md)
+- [N272: A module's TextDecoder passed bytes to another group](bugs/n272-module-text-decoder.md)
+- [N273: A test mailbox migrated twice](bugs/n273-test-mailbox-migrates-again.md)
+- [Readings that the spool kept for a deleted mailbox raised alarms in its successor](bugs/n274-kept-readings-raise-alarms.md)
+- [Each PUBACK timeout of a device raised a false alarm](bugs/n275-puback-timeout-raises-alarms.md)
+- [A full spool was a silence for devices with a period above 10 s](bugs/n276-full-spool-is-silence.md)
+- [Without a spool, all devices shared their blocked time](bugs/n277-devices-share-blocked-time.md)
+- [A spooling agent's wall clock caused missed and false alarms](bugs/n278-agent-clock-changes-verdicts.md)
+- [SIGTERM turned 3 s of the agent's downtime into a silence](bugs/n279-sigterm-drain-is-silence.md)
 - [Timers in a ring took 45 s](bugs/n28-timers-in-a-ring.md)
+- [A slow sync of the spool was the silence of the devices that waited for it](bugs/n280-slow-sync-is-silence.md)
 - [N281: a short exclusive poll returned `[]` although a message waited](bugs/n281-short-exclusive-poll.md)
 - [N282: a sink's post lost its members for a body with shared references](bugs/n282-sink-post-loses-members.md)
 - [`status` was healthy while a dead agent's watchdogs were overdue (N283)](bugs/n283-healthy-with-overdue-timers.md)
@@ -342,10 +374,19 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [`/healthz` of a drained node was 200 (N285)](bugs/n285-healthz-of-a-drained-node.md)
 - [The dashboard showed unknown figures as numbers (N286, N325)](bugs/n286-dashboard-figures.md)
 - [N287: a device that had closed stopped another site's mailbox](bugs/n287-closed-sender-stalls-other-site.md)
+- [N288: one stopped agent held the alarms of all sites](bugs/n288-stopped-agent-holds-alarms.md)
 - [Ticks filled the backlog behind a subscription](bugs/n29-ticks-fill-backlog.md)
+- [N290: a suspended relay with a full backlog stopped its destination](bugs/n290-suspended-full-relay.md)
 - [N293: a withdrawn hand-over kept holding alarms](bugs/n293-withdrawn-hand-over.md)
+- [N294: `deleteMailbox` timed out behind a staged message](bugs/n294-delete-waits-for-stage.md)
+- [N295: each move restarted the wait of an attach](bugs/n295-moves-restart-attach-wait.md)
+- [N296: each move restarted the wait of `maxLagMs`](bugs/n296-moves-restart-max-lag.md)
+- [N297: a suspended group's overdue timer delayed each move by 16 s](bugs/n297-suspended-timer-delays-moves.md)
+- [N299: A failed run's static change suspended other groups](bugs/n299-static-change-blamed-on-others.md)
 - [N3: A failover gave a first HTTP attempt `ignoredCount`](bugs/n3-false-ignored-count.md)
 - [A replacement gave stored instances another class](bugs/n30-stored-classes.md)
+- [N300: An assigned array iterator broke a worker for all groups](bugs/n300-array-iterator.md)
+- [N301: A failed run's change of Array.prototype was blamed on the next](bugs/n301-array-prototype-after-throw.md)
 - [An unreadable history file was not repaired, and blocked a drain](bugs/n302-read-error-blocks-drain.md)
 - [N303: no exclusive reader could open while one matching mailbox was unreachable](bugs/n303-exclusive-opening-needs-every-mailbox.md)
 - [N304: one refusing mailbox stopped a Python reader after its node restarted](bugs/n304-python-reader-after-restart.md)
@@ -366,6 +407,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [N318: a revoked token's exclusive reader received later messages for up to 1 s](bugs/n318-revoked-exclusive-reader.md)
 - [N319: a send-only token filled the glob table of all devices](bugs/n319-token-fills-glob-table.md)
 - [N32: a preemption in a static initializer broke a correct group](bugs/n32-preempted-initializer.md)
+- [N320: `f.bind()` was refused with a SyntaxError](bugs/n320-empty-bind.md)
 - [N321: an operator could not delete a glob once one mailbox refused it](bugs/n321-undeletable-glob.md)
 - [The agent was ready with a key that did not match its certificate](bugs/n322-mismatched-tls-key.md)
 - [A deleted log stayed open](bugs/n323-deleted-log-stays-open.md)
@@ -381,21 +423,37 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A commit encoded objects that the briefcase no longer held](bugs/n39-removed-objects.md)
 - [N4: One subscription delete applied twice](bugs/n4-repeated-subscription-delete.md)
 - [The briefcase limit skipped messages](bugs/n40-limit-skipped-messages.md)
+- [N401: skewed node clocks changed the verdicts of buffered devices](bugs/n401-skew-changes-buffered-verdicts.md)
 - [Above 64 nodes, a cut-off site did not serve its own mailboxes (N402)](bugs/n402-nodes-without-a-topology.md)
 - [After a restore, the agent stopped promising for an idle device](bugs/n404-restore-drops-idle-channel.md)
+- [N405: after an outage of over an hour, uploads got wrong verdicts](bugs/n405-long-outage-buffered-verdicts.md)
 - [N406: two readers on slow links took a lease from each other without end](bugs/n406-slow-link-passes-lease.md)
+- [N407: a page was lost when a stage of a Java poll timed out](bugs/n407-abandoned-poll-stage.md)
 - [N408: an unreadable trust store halted every node at the first post](bugs/n408-trust-store-halts-nodes.md)
+- [N409: `sendMessage` exhausted the client's heap in an outage](bugs/n409-send-message-heap.md)
 - [Handlers ignored Unicode and locale arguments](bugs/n41-unicode.md)
 - [N410: an acknowledgement that had applied reported `LEASE_LOST` and `notApplied`](bugs/n410-applied-acknowledgement.md)
 - [N411: a former holder polled messages that another reader had acknowledged](bugs/n411-former-holder-polls-stale-page.md)
+- [N412: a cancelled `sendMessage` was still transmitted](bugs/n412-cancelled-send-message.md)
+- [N413: `close` did not return while other threads called `sendMessage`](bugs/n413-close-while-sending.md)
+- [N414: each thread whose `trySend` was refused leaked heap](bugs/n414-refused-try-send-leak.md)
 - [N415: an isolated former leader kept posting after `deleteSink` had returned](bugs/n415-isolated-leader-posts.md)
+- [N416: an exception of a listener made calls hang](bugs/n416-listener-exception.md)
+- [N417: a composed `flush` that timed out hid discarded messages](bugs/n417-composed-flush.md)
 - [N418: a burst stopped all sinks to a single-threaded receiver](bugs/n418-sinks-overload-serial-receiver.md)
 - [N419: a Python exclusive reader returned `[]` for 80 s while its node was cut off](bugs/n419-python-reader-on-isolated-node.md)
 - [A module's local date had two values in one run](bugs/n42-module-time-zone.md)
+- [N420: one of two concurrent `close` calls threw](bugs/n420-concurrent-close.md)
+- [N421: a new sender's message after an outage changed the verdicts of uploads](bugs/n421-new-sender-after-outage.md)
 - [Wrong placement after a drain, and during a site's outage (N422 to N426, N430, N431)](bugs/n423-placement-after-drains-and-outages.md)
+- [N427: a buffered device's sends were refused after its clock stepped back](bugs/n427-clock-step-back.md)
+- [N428: a forward step of a buffered device's clock raised a false alarm](bugs/n428-clock-step-forward.md)
+- [N429: a buffered device with a fast clock got neither an error nor its alarm](bugs/n429-fast-device-clock.md)
 - [N43: a Java handler used the locale of its node](bugs/n43-java-locale.md)
 - [A transitive wait ignored the effects of a mailbox on itself](bugs/n44-own-effects.md)
+- [N446: another sender's block hid the silence of a device that had closed](bugs/n446-closed-device-loses-alarm.md)
 - [Five calls that did not do what they said](bugs/n45-control-calls.md)
+- [The sinks' new HTTP client changed URLs, and rejected some answers with status 200 (N456, N457)](bugs/n456-sink-client-regressions.md)
 - [N46: `send --resume` saved a truncated number](bugs/n46-truncated-number.md)
 - [A snapshot restored one controller copy per mailbox](bugs/n47-controller-copies.md)
 - [The outbox limit ignored the params of effects](bugs/n48-effect-params.md)
@@ -471,6 +529,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Three repairs in a row lost the history](bugs/replaced-replica-history.md)
 - [A replay behind a relay did not end, and recorded a live alarm](bugs/replay-behind-a-relay.md)
 - [A forced detach passed a partial replay for a whole one](bugs/replay-forced-detach.md)
+- [A change of the gateway hid a silence from a replay](bugs/replayed-gateway-change.md)
 - [A replay saw the present location, and no arrivals](bugs/replayed-location.md)
 - [A replayed watchdog expired after a message without a send time](bugs/replayed-timer-base.md)
 - [Sends stalled for 10 s where a mailbox with timers replies](bugs/reply-cycle-stall.md)

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.SocketException;
+import java.net.URI;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -99,7 +100,7 @@ public final class HttpWebhookClient implements WebhookClient {
     }
 
     private @Nullable String sendRequest(Post post, PostEntity entity) {
-        HttpPost request = new HttpPost(post.webhook().url());
+        HttpPost request = new HttpPost(URI.create(post.webhook().url()).toASCIIString());
         request.addHeader("Idempotency-Key", '"' + post.idempotencyKey() + '"');
         post.webhook().headers().forEach(header -> request.addHeader(header.name(), header.value()));
         request.setEntity(entity);
@@ -109,14 +110,22 @@ public final class HttpWebhookClient implements WebhookClient {
         try {
             ClassicHttpResponse response = SharedHttpClient.CLIENT.executeOpen(null, request, null);
             discardBody(request, response.getEntity());
-            return response.getCode() / 100 == 2 ? null : "the server answered with status " + response.getCode();
+            return checkStatus(response.getCode());
         } catch (IOException | RuntimeException exception) {
-            return request.isCancelled() ? "no response within " + timeoutMs + " ms" : describeFailure(exception);
+            if (request.isCancelled()) {
+                return "no response within " + timeoutMs + " ms";
+            }
+            int status = SharedHttpClient.LAST_STATUS.get();
+            return status >= 200 ? checkStatus(status) : describeFailure(exception);
         } finally {
             timer.cancel();
             // Closes the connection, unless the end of the response has returned it to the pool.
             request.cancel();
         }
+    }
+
+    private static @Nullable String checkStatus(int status) {
+        return status / 100 == 2 ? null : "the server answered with status " + status;
     }
 
     private static void discardBody(HttpPost request, @Nullable HttpEntity body) {

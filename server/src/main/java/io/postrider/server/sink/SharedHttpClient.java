@@ -17,7 +17,10 @@ import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuil
 import org.apache.hc.client5.http.io.HttpClientConnectionOperator;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
+import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.http.impl.io.DefaultClassicHttpResponseFactory;
+import org.apache.hc.core5.http.impl.io.DefaultHttpResponseParser;
 import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
 
@@ -26,6 +29,16 @@ import org.apache.hc.core5.util.Timeout;
  * server. The JDK's client would try only one address, and fail some answers with status 204.
  */
 final class SharedHttpClient {
+    /** The last status that the current thread has read. The library throws for a header that it rejects, and then hides the status. */
+    static final ThreadLocal<Integer> LAST_STATUS = ThreadLocal.withInitial(() -> 0);
+
+    private static final Http1Config LIMITS = Http1Config.custom()
+            .setMaxLineLength(16 << 10)
+            .setMaxHeaderCount(128)
+            // Before the status line, invalid lines count as empty.
+            .setMaxEmptyLineCount(2)
+            .build();
+
     static final CloseableHttpClient CLIENT = HttpClients.custom()
             .useSystemProperties()
             .setConnectionManager(new PoolBuilder()
@@ -36,12 +49,9 @@ final class SharedHttpClient {
                     .setTlsSocketStrategy((socket, host, port, attachment, context) ->
                             createTlsStrategy().upgrade(socket, host, port, attachment, context))
                     .setConnectionFactory(ManagedHttpClientConnectionFactory.builder()
-                            .http1Config(Http1Config.custom()
-                                    .setMaxLineLength(16 << 10)
-                                    .setMaxHeaderCount(128)
-                                    // Before the status line, invalid lines count as empty.
-                                    .setMaxEmptyLineCount(2)
-                                    .build())
+                            .http1Config(LIMITS)
+                            .responseParserFactory(
+                                    _ -> new DefaultHttpResponseParser(LIMITS, null, new StatusRecorder()))
                             .build())
                     .setDefaultConnectionConfig(ConnectionConfig.custom()
                             // For each address, so that an attempt gets past those that are silent.
@@ -79,6 +89,14 @@ final class SharedHttpClient {
                     "the node cannot load the stores that javax.net.ssl.trustStore and keyStore name: "
                             + exception.getCause(),
                     exception);
+        }
+    }
+
+    private static final class StatusRecorder extends DefaultClassicHttpResponseFactory {
+        @Override
+        public ClassicHttpResponse newHttpResponse(int status, String reason) {
+            LAST_STATUS.set(status);
+            return super.newHttpResponse(status, reason);
         }
     }
 

@@ -103,7 +103,10 @@ class HttpWebhookClientTest {
             strings = {
                 "204 No Content\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
                 "204 No Content\r\nContent-Length: 2\r\n\r\nok",
-                "200 OK\r\nContent-Length: 9\r\n\r\n"
+                "200 OK\r\nContent-Length: 9\r\n\r\n",
+                "200 OK\r\nContent-Length: 2\r\nContent-Length: 2\r\n\r\nok",
+                "200 OK\r\nTransfer-Encoding: identity\r\n\r\n",
+                "200 OK\r\nno colon\r\n\r\n"
             })
     void statusCountsWhateverTheBodyAndTheConnectionIsClosed(String response) throws IOException {
         try (ServerSocket server = openServer()) {
@@ -112,6 +115,21 @@ class HttpWebhookClientTest {
                 socket.getOutputStream().write(("HTTP/1.1 " + response).getBytes(StandardCharsets.US_ASCII));
                 assertThat(error.join()).isNull();
                 assertThat(socket.getInputStream().readAllBytes()).asString().startsWith("POST /secret HTTP/1.1");
+            }
+        }
+    }
+
+    @Test
+    void urlIsPercentEncoded() throws IOException {
+        try (ServerSocket server = openServer()) {
+            Webhook webhook = Webhook.of("http://127.0.0.1:" + server.getLocalPort() + "/試験?site=Köln", Map.of());
+            postMessage(new WebhookClient.Post(
+                    webhook, "key", "alerts", "pager", createPost(server).message()));
+            try (Socket socket = server.accept()) {
+                socket.getOutputStream().write(CLOSING_RESPONSE);
+                assertThat(socket.getInputStream().readAllBytes())
+                        .asString()
+                        .startsWith("POST /%E8%A9%A6%E9%A8%93?site=K%C3%B6ln HTTP/1.1");
             }
         }
     }
