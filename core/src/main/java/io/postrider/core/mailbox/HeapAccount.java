@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public final class HeapAccount {
 
     private final HeapCharge charge;
     private final HeapCharge snapshotCharge;
+    private final HeapCharge reservationCharge;
 
     /** Definitions, and through them code and params, and controllers. Each is charged once. */
     private final IdentityHashMap<Object, Integer> referenceCounts = new IdentityHashMap<>();
@@ -36,16 +38,31 @@ public final class HeapAccount {
     /** The mailboxes of a bulk call share this array. */
     private Object @Nullable [] lastValues;
 
+    private IdentityHashMap<Mailbox, Long> bytesByCopy = new IdentityHashMap<>(0);
     private long unservedBytes;
     private long stagedBytes;
 
     public HeapAccount(HeapBudget budget) {
         charge = new HeapCharge(budget);
         snapshotCharge = new HeapCharge(budget);
+        reservationCharge = new HeapCharge(budget);
     }
 
     public long getBytes() {
-        return charge.getBytes();
+        return charge.getBytes() + getReservedBytes();
+    }
+
+    /** Returns the part of {@link #getBytes} that is kept free for mailboxes that are moving here. */
+    public long getReservedBytes() {
+        return reservationCharge.getBytes();
+    }
+
+    public void setReservedBytes(long byteCount) {
+        reservationCharge.setBytes(Math.max(0, byteCount));
+    }
+
+    public void addReservedBytes(long byteCount) {
+        setReservedBytes(getReservedBytes() + byteCount);
     }
 
     /** Returns the part of {@link #getBytes} that the stages of the served mailboxes have. */
@@ -104,23 +121,30 @@ public final class HeapAccount {
     }
 
     /** Measures what the shard holds besides the mailboxes that it serves. */
-    public void measureUnservedState(Stream<Mailbox> copies, long otherBytes, int recordCount) {
+    public void measureUnservedState(Stream<Mailbox> copies, long codeBytes, int recordCount) {
+        bytesByCopy = bytesByCopy.isEmpty() ? bytesByCopy : new IdentityHashMap<>(0);
+        copies.forEach(copy -> bytesByCopy.put(copy, measureCopy(copy)));
         long byteCount =
-                copies.mapToLong(HeapAccount::measureCopy).sum() + otherBytes + (long) RECORD_BYTES * recordCount;
+                bytesByCopy.values().stream().mapToLong(Long::longValue).sum()
+                        + codeBytes
+                        + (long) RECORD_BYTES * recordCount;
         charge.addBytes(byteCount - unservedBytes);
         unservedBytes = byteCount;
     }
 
-    /** Releases the charge of an unserved copy before the next {@link #measureUnservedState}. */
-    public void removeCopy(Mailbox mailbox) {
-        addUnservedBytes(-measureCopy(mailbox));
+    /** Charges a mailbox that the shard holds but does not serve, before the next {@link #measureUnservedState}. */
+    public void addCopy(Mailbox mailbox) {
+        long byteCount = measureCopy(mailbox);
+        bytesByCopy.merge(mailbox, byteCount, Long::sum);
+        charge.addBytes(byteCount);
+        unservedBytes += byteCount;
     }
 
-    /** Changes the charge of the unserved state until the next {@link #measureUnservedState}. */
-    public void addUnservedBytes(long byteCount) {
-        long addedBytes = Math.max(-unservedBytes, byteCount);
-        charge.addBytes(addedBytes);
-        unservedBytes += addedBytes;
+    /** Releases the charge of such a copy. */
+    public void removeCopy(Mailbox mailbox) {
+        long byteCount = Objects.requireNonNullElse(bytesByCopy.remove(mailbox), 0L);
+        charge.addBytes(-byteCount);
+        unservedBytes -= byteCount;
     }
 
     /** Returns the heap that each replica of another shard would need for {@code mailbox}, without its code. */
@@ -136,6 +160,7 @@ public final class HeapAccount {
     /** Call it when the state is discarded. */
     public void releaseCharge() {
         snapshotCharge.setBytes(0);
+        reservationCharge.setBytes(0);
         charge.setBytes(0);
     }
 

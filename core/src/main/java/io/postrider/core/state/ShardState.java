@@ -167,16 +167,16 @@ public final class ShardState {
 
     /** Brings the charge of everything but the served mailboxes up to date. */
     public void measureUnservedState() {
+        heap.setReservedBytes(reservations.values().stream()
+                .mapToLong(Reservation::measureUnusedBytes)
+                .sum());
         heap.measureUnservedState(
                 Stream.of(
                                 departures.values().stream().map(Departure::mailbox),
                                 reservations.values().stream().map(Reservation::mailbox),
                                 recovery.suspendedCopies.values().stream().map(SuspendedCopy::mailbox))
                         .flatMap(Function.identity()),
-                codes.measureCodes()
-                        + reservations.values().stream()
-                                .mapToLong(Reservation::measureUnusedBytes)
-                                .sum(),
+                codes.measureCodes(),
                 hints.size() + deletions.size() + deletionNotices.size() + closures.size() + history.getEntryCount());
     }
 

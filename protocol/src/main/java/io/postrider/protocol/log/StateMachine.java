@@ -48,7 +48,7 @@ public interface StateMachine {
         return 0;
     }
 
-    /** Returns the part of {@link #getStateBytes} that the node's heap account has. */
+    /** Returns the approximate heap use of the state. */
     default long getHeapBytes() {
         return 0;
     }
@@ -60,6 +60,9 @@ public interface StateMachine {
 
     /** Called once per heartbeat period, with the reports of the responsive followers if this replica leads. */
     default void setFollowerHeapUsages(List<HeapUsage> usages) {}
+
+    /** Replaces those reports on a leader between two periods, because one is new or has risen. */
+    default void updateFollowerHeapUsages(List<HeapUsage> usages) {}
 
     /** Captures the state as of the last applied entry. Entries keep applying. At most one snapshot is open. */
     SnapshotSource beginSnapshot();

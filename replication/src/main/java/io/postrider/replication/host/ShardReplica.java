@@ -2,6 +2,7 @@ package io.postrider.replication.host;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.StateDigest;
+import io.postrider.protocol.log.HeapUsage;
 import io.postrider.protocol.log.StateMachine;
 import io.postrider.protocol.runtime.Peer;
 import io.postrider.protocol.topology.FailureDomain;
@@ -38,6 +39,9 @@ final class ShardReplica implements ConsensusListener {
             "its replicas have different histories, so it has stopped; 'postrider recover --accept-data-loss' keeps the"
                     + " state of a majority, and without one you must first stop the nodes whose state you reject";
 
+    /** A follower's heap that has grown by this part does not wait for the next tick. */
+    private static final int USAGE_STEP_DIVISOR = 128;
+
     private final ReplicaContext context;
     private final ShardLog log;
     private final HostListener listener;
@@ -54,6 +58,9 @@ final class ShardReplica implements ConsensusListener {
     private @Nullable RaftCore consensus;
     private @Nullable Proposer proposer;
     private @Nullable SnapshotDownload download;
+    /** The reports that the state machine has. */
+    private List<HeapUsage> followerUsages = List.of();
+
     private long lastLeaderId;
     private boolean hasReceivedRaftMessage;
     private boolean isClosed;
@@ -232,8 +239,8 @@ final class ShardReplica implements ConsensusListener {
         if (download != null) {
             download.onTick();
         }
-        stateMachine.setFollowerHeapUsages(
-                listFollowers().stream().map(FollowerHealth::getHeapUsage).toList());
+        followerUsages = applier.isLeader() ? listFollowerUsages() : List.of();
+        stateMachine.setFollowerHeapUsages(followerUsages);
         snapshotServer.onTick(proposer == null ? -1 : getReplicatedIndex());
         lag.onTick();
         updateLag();
@@ -368,6 +375,28 @@ final class ShardReplica implements ConsensusListener {
         if (proposer != null) {
             proposer.continueTransfer();
         }
+        if (!applier.isLeader()) {
+            followerUsages = List.of();
+        } else if (hasFollowerUsageRisen()) {
+            followerUsages = listFollowerUsages();
+            stateMachine.updateFollowerHeapUsages(followerUsages);
+        }
+    }
+
+    private boolean hasFollowerUsageRisen() {
+        List<FollowerHealth> followers = listFollowers();
+        boolean hasRisen = followers.size() != followerUsages.size();
+        for (int index = 0; !hasRisen && index < followers.size(); index++) {
+            HeapUsage usage = followers.get(index).getHeapUsage();
+            HeapUsage previous = followerUsages.get(index);
+            hasRisen = usage.maxBytes() != previous.maxBytes()
+                    || usage.usedBytes() - previous.usedBytes() > usage.maxBytes() / USAGE_STEP_DIVISOR;
+        }
+        return hasRisen;
+    }
+
+    private List<HeapUsage> listFollowerUsages() {
+        return listFollowers().stream().map(FollowerHealth::getHeapUsage).toList();
     }
 
     @Override

@@ -126,7 +126,13 @@ final class AtomicCommitChecker extends Checker {
     @Override
     public void onLogLine(MailboxHistory mailbox, LogLine line) {
         String expected = getPending(mailbox).logTexts().poll();
-        require(line.text().equals(expected), () -> mailbox + " logged '" + line.text() + "', expected " + expected);
+        String prefix = line.text().replaceFirst(" \\[truncated for lack of heap]$", "");
+        boolean isTruncated = cluster.getSpec().hasSmallHeap() && prefix.length() >= 199 && !prefix.equals(line.text());
+        require(
+                isTruncated
+                        ? expected != null && expected.startsWith(prefix)
+                        : line.text().equals(expected),
+                () -> mailbox + " logged '" + line.text() + "', expected " + expected);
     }
 
     private PendingEffects getPending(MailboxHistory mailbox) {

@@ -37,6 +37,7 @@ public record CheckedCluster(
                 new RetentionChecker(cluster, history),
                 new ReplayChecker(cluster, history),
                 new SinkChecker(cluster, history),
+                new HeapChecker(cluster, history),
                 new LeakChecker(cluster, history),
                 new AgreementChecker(cluster, history)));
         checkers.removeIf(checker -> !properties.contains(checker.property));

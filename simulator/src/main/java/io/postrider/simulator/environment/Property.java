@@ -12,6 +12,7 @@ public enum Property {
     HISTORY("a read of history returns what was accepted or names the gap, and discarded history is freed"),
     LIVENESS("all work finishes once faults stop"),
     R7("a site serves its own mailboxes without any other site"),
+    HEAP("no growth exhausts the heap of a node"),
     LEAKS("an idle cluster holds no pages, reservations or departures");
 
     private final String statement;

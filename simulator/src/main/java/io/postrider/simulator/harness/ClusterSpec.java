@@ -17,6 +17,8 @@ public record ClusterSpec(
         int pageBytes,
         long heapBytes,
         int regionCount) {
+    public static final int MAX_SMALL_HEAP_BYTES = 1 << 20;
+
     public ClusterSpec(
             int machineCount,
             int nodesPerMachine,
@@ -56,6 +58,11 @@ public record ClusterSpec(
     /** Returns whether the random workload creates mailboxes with the failure domain {@code site}. No site may then disappear. */
     public boolean hasCrossSiteMailboxes() {
         return siteCount >= 3 && machineCount > 3;
+    }
+
+    /** Returns whether the random workload can fill the heap. */
+    public boolean hasSmallHeap() {
+        return heapBytes <= MAX_SMALL_HEAP_BYTES;
     }
 
     public ClusterSpec withQueueLimits(long maxBacklogBytes, long maxOutboxBytes, int idleChannelMinutes) {

@@ -154,6 +154,11 @@ public final class ObservedReplica implements ShardService {
     }
 
     @Override
+    public void updateFollowerHeapUsages(List<HeapUsage> usages) {
+        service.updateFollowerHeapUsages(usages);
+    }
+
+    @Override
     public HeapUsage getHeapUsage() {
         return service.getHeapUsage();
     }

@@ -49,6 +49,7 @@ public final class SimulatedCluster {
 
     private final Scheduler scheduler;
     private final ClusterSpec spec;
+    private boolean areHeapsEnlarged;
     private final SimulatedNetwork network;
     private final HandlerRuntime handlers;
     private final SimulatedWebhooks webhooks = new SimulatedWebhooks();
@@ -177,6 +178,15 @@ public final class SimulatedCluster {
         network.setFaults(NetworkFaults.NONE);
         network.healPartitions();
         machines.forEach(SimulatedMachine::removeFaults);
+    }
+
+    /** Ends every shortage as larger heaps would, without a restart. The limits of single items stay. */
+    public void enlargeHeaps() {
+        areHeapsEnlarged = true;
+    }
+
+    public boolean areHeapsEnlarged() {
+        return areHeapsEnlarged;
     }
 
     /** Returns the replicas of the running nodes by shard id. */

@@ -161,7 +161,9 @@ public final class SimulatedNode {
         SimulatedProcess started = new SimulatedProcess(cluster.getScheduler(), machine.getHost(), label);
         process = started;
         ClusterSpec spec = cluster.getSpec();
-        pages = new SimulatedPages(spec.pageBytes(), new HeapBudget(spec.heapBytes(), () -> liveHeapBytes));
+        pages = new SimulatedPages(
+                spec.pageBytes(),
+                new HeapBudget(spec.heapBytes(), () -> cluster.areHeapsEnlarged() ? Integer.MIN_VALUE : liveHeapBytes));
         List<LoopEnvironment> loops =
                 disks.stream().map(disk -> createLoop(started, disk)).toList();
         cluster.getNetwork().listen(info, List.copyOf(endpoints));

@@ -74,6 +74,9 @@ public final class Simulation implements SeededRun {
         });
         scheduler.trace(() -> "faults stop");
         faults.stop();
+        if (cluster.getSpec().hasSmallHeap()) {
+            cluster.enlargeHeaps();
+        }
         workload.finishWork();
         if (cluster.getSpec().siteCount() > 1 && scheduler.drawChance(0.3)) {
             new SiteAutonomyCheck(checked).checkRandomSite();

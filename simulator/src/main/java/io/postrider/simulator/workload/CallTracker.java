@@ -95,7 +95,8 @@ final class CallTracker {
             case LIMIT_EXCEEDED ->
                 expectedCodes.contains(code)
                         || (String.valueOf(error.getMessage()).contains("MiB of live data")
-                                && checked.cluster().getCoverage().getCount(RandomFaults.HEAP_SHORTAGE) > 0);
+                                && (checked.cluster().getSpec().hasSmallHeap()
+                                        || checked.cluster().getCoverage().getCount(RandomFaults.HEAP_SHORTAGE) > 0));
             case VETOED -> checked.cluster().getHandlers().hasVetoed();
             default -> code.isRetryable() || expectedCodes.contains(code);
         };

@@ -2,6 +2,7 @@ package io.postrider.simulator.workload;
 
 import io.postrider.protocol.model.Limits;
 import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.harness.ClusterSpec;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -9,6 +10,7 @@ import java.util.stream.IntStream;
  * The shape of one seed's workload.
  *
  * @param allowsCycles false if the outbox limit is so small that a cycle of sends would rightly stop its groups
+ * @param largeItemBytes the size of which a few dozen items fill the heap, or 0 if the heap is large
  */
 record Profile(
         List<String> mailboxNames,
@@ -16,8 +18,9 @@ record Profile(
         long maxGapMicros,
         int maxBodyBytes,
         boolean deletesMailboxes,
-        boolean allowsCycles) {
-    static Profile draw(Scheduler scheduler, Limits limits) {
+        boolean allowsCycles,
+        int largeItemBytes) {
+    static Profile draw(Scheduler scheduler, ClusterSpec spec) {
         return new Profile(
                 IntStream.range(0, scheduler.getRandom().nextInt(1, 6))
                         .mapToObj(index -> "box/" + index)
@@ -26,10 +29,13 @@ record Profile(
                 scheduler.drawLogUniform(200_000, 2_000_000),
                 scheduler.drawElement(List.of(16, 200, 200, 3000)),
                 scheduler.drawChance(0.5),
-                limits.maxOutboxBytes() == Limits.DEFAULT.maxOutboxBytes());
+                spec.limits().maxOutboxBytes() == Limits.DEFAULT.maxOutboxBytes() && !spec.hasSmallHeap(),
+                spec.hasSmallHeap() ? (int) spec.heapBytes() / 64 : 0);
     }
 
     int drawSize(Scheduler scheduler) {
-        return (int) scheduler.drawLogUniform(1, maxBodyBytes);
+        return largeItemBytes > 0 && scheduler.drawChance(0.2)
+                ? scheduler.getRandom().nextInt(1, largeItemBytes)
+                : (int) scheduler.drawLogUniform(1, maxBodyBytes);
     }
 }

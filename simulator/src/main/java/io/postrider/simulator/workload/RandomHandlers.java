@@ -13,8 +13,10 @@ import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.history.History;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -32,11 +34,14 @@ final class RandomHandlers implements HandlerBehavior {
     private final Profile profile;
     private final ActionMix effects;
     private final ActionMix faults;
+    private final ActionMix growth;
     private final double effectProbability;
     private final double faultProbability;
     private final Set<FailingStep> failingSteps = new HashSet<>();
+    private final Map<String, Integer> timerBurstCounts = new HashMap<>();
     private int remainingEffects;
     private int remainingFaults = 12;
+    private int remainingGrowthCount;
     private String degradedMailbox = "";
     private @Nullable Run currentRun;
 
@@ -79,6 +84,32 @@ final class RandomHandlers implements HandlerBehavior {
         faults.addOptionalAction("handler always throws", 3, () -> failingSteps.add(identifyStep(getRun())));
         faults.addOptionalAction("handler is slow", 2, () -> getRun().setDurationMs(scheduler.drawLogUniform(5, 3000)));
         faults.addOptionalAction("briefcase is unencodable", 1, () -> getRun().writeUnencodableField());
+        growth = new ActionMix(cluster);
+        if (profile.largeItemBytes() > 0) {
+            addGrowthActions(profile.largeItemBytes());
+        }
+    }
+
+    private void addGrowthActions(int byteCount) {
+        remainingGrowthCount = 300;
+        growth.addOptionalAction("briefcase grows", 4, () -> getRun().writeField(byteCount));
+        growth.addOptionalAction(
+                "long log line", 2, () -> getRun().emitEffect(new Effect.Log("x".repeat(Math.min(byteCount, 16_000)))));
+        growth.addOptionalAction("long error", 1, () -> getRun().throwError("x".repeat(byteCount / 4)));
+        growth.addOptionalAction("many timers", 2, () -> {
+            Invocation invocation = getRun().getInvocation();
+            // The limit of one group's timers would fail the run.
+            int burstCount = timerBurstCounts.merge(
+                    invocation.mailbox() + " " + invocation.definition().name(), 1, Integer::sum);
+            for (int index = 0; index < 20 && burstCount <= 8 && hasTimerHandler(); index++) {
+                getRun().emitEffect(new Effect.SetTimer(getRun().getId() + "/" + index, 5000, false));
+            }
+        });
+        growth.addOptionalAction("many routes", 2, () -> {
+            for (int index = 0; index < 10; index++) {
+                history.emitMessage(getRun(), "absent/" + getRun().getId() + "/" + index, 0);
+            }
+        });
     }
 
     /** Makes the runs of the mailbox {@code name} slow, and some of them fail for good. */
@@ -89,6 +120,7 @@ final class RandomHandlers implements HandlerBehavior {
     /** Afterwards handlers succeed and start nothing new. */
     void stop() {
         remainingEffects = 0;
+        remainingGrowthCount = 0;
         remainingFaults = 0;
         degradedMailbox = "";
         failingSteps.clear();
@@ -109,6 +141,10 @@ final class RandomHandlers implements HandlerBehavior {
         }
         for (; remainingEffects > 0 && scheduler.drawChance(effectProbability); remainingEffects--) {
             effects.runRandomAction();
+        }
+        if (remainingGrowthCount > 0 && scheduler.drawChance(0.5)) {
+            remainingGrowthCount--;
+            growth.runRandomAction();
         }
         if (remainingFaults > 0 && scheduler.drawChance(faultProbability)) {
             remainingFaults--;
@@ -153,7 +189,7 @@ final class RandomHandlers implements HandlerBehavior {
     }
 
     private void emitTimer() {
-        if (getRun().getInvocation().definition().code().hasHandler(Handler.TIMER)) {
+        if (hasTimerHandler()) {
             getRun().emitEffect(new Effect.SetTimer(
                     scheduler.drawElement(TIMER_NAMES),
                     scheduler.drawLogUniform(1, 2000),
@@ -161,6 +197,10 @@ final class RandomHandlers implements HandlerBehavior {
                     scheduler.drawChance(0.2) ? TimerOrigin.RUN : TimerOrigin.EVENT,
                     0));
         }
+    }
+
+    private boolean hasTimerHandler() {
+        return getRun().getInvocation().definition().code().hasHandler(Handler.TIMER);
     }
 
     private String drawMailbox() {

@@ -40,7 +40,7 @@ public final class RandomSpecs {
                                 (int) scheduler.drawLogUniform(1000, 60_000)),
                 drawHistorySettings(scheduler));
         int siteCount = scheduler.getRandom().nextInt(1, 4);
-        return new ClusterSpec(
+        ClusterSpec spec = new ClusterSpec(
                         machineCount,
                         machineCount <= 4 && scheduler.drawChance(0.1) ? 2 : 1,
                         scheduler.drawChance(0.25) ? 2 : 1,
@@ -59,6 +59,10 @@ public final class RandomSpecs {
                                 ? scheduler.drawLogUniform(300, 4000)
                                 : Limits.DEFAULT.maxOutboxBytes(),
                         scheduler.drawChance(0.2) ? 4 : Limits.DEFAULT.idleChannelMinutes());
+        return scheduler.drawChance(0.1)
+                ? spec.withHeapBytes(scheduler.drawLogUniform(
+                        ClusterSpec.MAX_SMALL_HEAP_BYTES / 4, ClusterSpec.MAX_SMALL_HEAP_BYTES))
+                : spec;
     }
 
     public static EngineFaults drawEngineFaults(Scheduler scheduler) {

@@ -57,7 +57,7 @@ public final class RandomWorkload {
         this.checked = checked;
         SimulatedCluster cluster = checked.cluster();
         scheduler = cluster.getScheduler();
-        profile = Profile.draw(scheduler, cluster.getSpec().limits());
+        profile = Profile.draw(scheduler, cluster.getSpec());
         calls = new CallTracker(checked);
         groups = new GroupFactory(checked);
         checked.history().addListener(groups);
@@ -76,6 +76,16 @@ public final class RandomWorkload {
         devices.addActions(actions);
         addControlActions();
         addReadActions();
+        if (profile.largeItemBytes() > 0) {
+            actions.addOptionalAction("changes by new clients", 4, this::changeParamsFromNewClients);
+        }
+    }
+
+    /** Each mailbox keeps a result for each client. */
+    private void changeParamsFromNewClients() {
+        for (int value = 0; value < 4; value++) {
+            new Operator(checked, calls, groups).setParams(ALL_MAILBOXES, drawGroup(), value, false);
+        }
     }
 
     private void addControlActions() {

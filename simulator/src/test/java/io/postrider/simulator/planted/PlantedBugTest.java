@@ -52,6 +52,13 @@ class PlantedBugTest {
     }
 
     @Test
+    void growthWithoutAdmissionExhaustsAHeap() throws Exception {
+        Patch patch = new Patch("core.shard.term.HeapAdmission", "if (isUnrestricted(growthBytes)) {", "if (true) {");
+
+        assertThat(findViolation("random seeds", "HEAP", List.of(patch))).startsWith("HEAP");
+    }
+
+    @Test
     void lookupThatNeedsTheDirectoryViolatesR7() throws Exception {
         Patch patch = new Patch("routing.SiteLookup", "queue.add(search);", "{}");
         assertThat(findViolation("random seeds", "R7", List.of(patch))).startsWith("R7");

@@ -14,14 +14,12 @@ import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;
-import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SenderHistory;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -172,14 +170,9 @@ class GrowthAdmissionTest {
 
     @Test
     void longLogLinesAreTruncatedAndPauseNoGroup() {
-        // That checker compares the stored lines with those of the runs.
-        Scenario logging = new Scenario(
-                1, ClusterSpec.ofMachines(3).withHeapBytes(HEAP_BYTES), EnumSet.complementOf(EnumSet.of(Property.P3)));
-        logging.cluster.getHandlers().setBehavior(run -> run.emitEffect(new Effect.Log("x".repeat(16_000))));
+        cluster.getHandlers().setBehavior(run -> run.emitEffect(new Effect.Log("x".repeat(16_000))));
 
-        List<MailboxHistory> rigs = IntStream.range(0, 50)
-                .mapToObj(index -> logging.createMailbox("rig/" + index, logging.getMachine(index % 3), "check"))
-                .toList();
+        List<MailboxHistory> rigs = createMailboxes(50);
 
         assertThat(readLastLogLine(rigs.getFirst())).hasSize(16_000);
         assertThat(readLastLogLine(rigs.getLast())).endsWith("x [truncated for lack of heap]");

@@ -70,7 +70,8 @@ public final class AppendServer {
 
     private long queuedBytes;
 
-    private record Run(long mailboxId, int channelId, int byteCount) {}
+    /** {@code admittedBytes} is the size of the earlier runs of its batch that have not been refused. */
+    private record Run(long mailboxId, int channelId, int byteCount, int admittedBytes) {}
 
     private record Batch(
             Slice runs,
@@ -317,7 +318,8 @@ public final class AppendServer {
         Mailbox mailbox = leadership.state.findMailbox(mailboxId);
         if (mailbox != null
                 && !mailbox.deleting
-                && !leadership.messages.admitMessages(mailbox, run.channelId(), run.byteCount(), isFromOutbox)) {
+                && !leadership.messages.admitMessages(
+                        mailbox, run.channelId(), run.byteCount(), run.admittedBytes(), isFromOutbox)) {
             reporter.onBacklogRefusal(mailbox);
             for (Group group : mailbox.groups) {
                 scheduler.requestCommit(group, mailbox.inbox.getNextOffset());
@@ -371,14 +373,16 @@ public final class AppendServer {
         byte[] array = batch.runs().array();
         int end = batch.runs().offset() + batch.runs().length();
         SplitBatch split = new SplitBatch(batch.responder());
+        int admittedBytes = 0;
         for (int position = batch.runs().offset(), runIndex = 0; position < end; runIndex++) {
             int runEnd = MessageRun.findEnd(array, position);
             long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
             int channelId = LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID);
-            Reason reason = findReason.apply(new Run(mailboxId, channelId, runEnd - position));
+            Reason reason = findReason.apply(new Run(mailboxId, channelId, runEnd - position, admittedBytes));
             Mailbox mailbox = leadership.state.findMailbox(mailboxId);
             if (reason == null) {
                 split.addRun(ADMITTED_PART, runIndex, array, position, runEnd);
+                admittedBytes += runEnd - position;
             } else if (mailbox == null) {
                 split.addRefusal(new RunRefusal(runIndex, Reason.NOT_HERE, 0, leadership.state.findHint(mailboxId)));
             } else {

@@ -93,7 +93,7 @@ public final class OutboxDriver {
             if (route != null && destination != null) {
                 byteCount += OutboxEntry.measureEffect(effects.get(index));
                 if (!destination.moves.isEmpty()
-                        || !leadership.messages.admitMessages(destination, route.channelId, byteCount, true)) {
+                        || !leadership.messages.admitMessages(destination, route.channelId, byteCount, 0, true)) {
                     return false;
                 }
                 hasLocalSend = true;

@@ -42,12 +42,18 @@ public final class HeapAdmission {
         this.leadership = leadership;
         budget = leadership.context.pages().getHeapBudget();
         lastTickShardBytes = getShardBytes();
+        reportedShardBytes = lastTickShardBytes;
     }
 
     public void setFollowerUsages(List<HeapUsage> usages) {
-        followerUsages = usages;
         reportedShardBytes = lastTickShardBytes;
         lastTickShardBytes = getShardBytes();
+        updateFollowerUsages(usages);
+    }
+
+    /** Takes reports that have arrived since the last tick. */
+    public void updateFollowerUsages(List<HeapUsage> usages) {
+        followerUsages = usages;
         maxUnrestrictedShardBytes = Long.MAX_VALUE;
         for (HeapUsage usage : usages) {
             long freeBytes = HeapLevel.AVOIDABLE.computeLimitBytes(usage.maxBytes()) - usage.usedBytes();
@@ -126,7 +132,8 @@ public final class HeapAdmission {
                 ? null
                 : new Failure(
                         ErrorCode.LIMIT_EXCEEDED,
-                        "the mailbox needs " + byteCount + " more bytes at its destination, but "
+                        "the mailbox needs " + (byteCount == 0 ? "space" : byteCount + " more bytes")
+                                + " at its destination, but "
                                 + (isOwnHeap ? "the node's heap " : FOLLOWER_HEAP)
                                 + HeapBudget.describeUsage(usage, level));
     }

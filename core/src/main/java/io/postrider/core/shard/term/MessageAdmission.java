@@ -22,6 +22,8 @@ public final class MessageAdmission {
     private static final int REFUSAL_EXPIRY_MS = 5000;
     /** A full backlog takes this many ticks after its last message, so that a watchdog still expires. */
     private static final int MAX_TRAILING_TICK_COUNT = 16;
+    /** More than this in the log's queue is a commit, which has been charged. */
+    private static final long MAX_PENDING_MESSAGE_BYTES = 4 << 20;
 
     private final Leadership leadership;
     private final HeapAdmission heap;
@@ -48,15 +50,16 @@ public final class MessageAdmission {
     public boolean isUnrestricted(int byteCount, boolean isFromOutbox) {
         return timerRefusals.isEmpty()
                 && leadership.state.store.getRecordCount() <= budget.getMaxBacklogCount(isFromOutbox)
-                && heap.isUnrestricted(byteCount);
+                && heap.isUnrestricted(byteCount + getPendingMessageBytes());
     }
 
-    /** Returns false if the leader must refuse messages of {@code byteCount} bytes on a channel of {@code mailbox}. */
-    public boolean admitMessages(Mailbox mailbox, int channelId, long byteCount, boolean isFromOutbox) {
+    /** Returns false if the leader must refuse messages of {@code byteCount} bytes on a channel of {@code mailbox}, which follow {@code batchBytes} of their batch. */
+    public boolean admitMessages(
+            Mailbox mailbox, int channelId, long byteCount, long batchBytes, boolean isFromOutbox) {
         if (isBacklogFull(mailbox, isFromOutbox) || (!timerRefusals.isEmpty() && timerRefusals.containsKey(mailbox))) {
             return false;
         }
-        if (!mailbox.isMerging() || hasStageSpace(mailbox, channelId, byteCount)) {
+        if (!mailbox.isMerging() || hasStageSpace(mailbox, channelId, byteCount, batchBytes)) {
             return true;
         }
         recordStageRefusal(mailbox);
@@ -118,14 +121,22 @@ public final class MessageAdmission {
                                 && !heap.isWithinShare(HeapLevel.ESSENTIAL, HeapBudget.EVENT_BYTES * eventCount, 0)));
     }
 
-    private boolean hasStageSpace(Mailbox mailbox, int channelId, long byteCount) {
+    /** Any of the proposals that have not applied may be staged too. */
+    private boolean hasStageSpace(Mailbox mailbox, int channelId, long byteCount, long batchBytes) {
+        long growthBytes = byteCount + getPendingMessageBytes() + batchBytes;
         Channel channel = mailbox.stage == null ? null : mailbox.channels.findById(channelId);
         if (channel != null && StageApplier.hasStagedEvent(mailbox, channel)) {
-            return heap.isWithinShare(getStageLevel(), mailbox.getStagedBytes() + byteCount, byteCount);
+            return heap.isWithinShare(getStageLevel(), mailbox.getStagedBytes() + byteCount, growthBytes);
         }
-        boolean mayStage = mailbox.stage != null || mailbox.getExpectedLimitMs() < getPresentMs(mailbox);
+        boolean mayStage = mailbox.stage != null
+                || mailbox.getExpectedLimitMs() < getPresentMs(mailbox)
+                || byteCount > budget.getMinQueueBytes();
         // This may be the awaited input, so the stage does not count.
-        return !mayStage || heap.isWithinShare(HeapLevel.ESSENTIAL, byteCount, byteCount);
+        return !mayStage || heap.isWithinShare(HeapLevel.ESSENTIAL, byteCount, growthBytes);
+    }
+
+    private long getPendingMessageBytes() {
+        return Math.min(leadership.getPendingBytes(), MAX_PENDING_MESSAGE_BYTES);
     }
 
     /** A node that other state fills must still sort some messages. */

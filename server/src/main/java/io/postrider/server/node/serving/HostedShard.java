@@ -195,6 +195,11 @@ public final class HostedShard implements StateMachine {
     }
 
     @Override
+    public void updateFollowerHeapUsages(List<HeapUsage> usages) {
+        service.updateFollowerHeapUsages(usages);
+    }
+
+    @Override
     public HeapUsage getHeapUsage() {
         return service.getHeapUsage();
     }

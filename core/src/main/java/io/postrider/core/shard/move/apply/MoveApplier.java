@@ -122,6 +122,7 @@ public final class MoveApplier {
             state.history.onMailboxRemoved(mailbox);
             state.addDeparture(new Departure(mailbox, command.reservationId()));
             state.removeMailbox(mailbox);
+            state.heap.addCopy(mailbox);
         }
     }
 
@@ -147,7 +148,7 @@ public final class MoveApplier {
         }
         Reservation.Header header = new Reservation.Header(
                 ++state.lastReservationId, command.moveId(), command.sourceShardId(), 0, 0, command.heapBytes());
-        state.heap.addUnservedBytes(header.heapBytes());
+        state.heap.addReservedBytes(header.heapBytes());
         state.reservations.put(
                 command.mailboxId(),
                 new Reservation(header, new Mailbox(command.mailboxId(), command.name(), state.store)));
@@ -191,7 +192,8 @@ public final class MoveApplier {
 
     private void discardReservation(Reservation reservation) {
         state.reservations.remove(reservation.mailbox().id);
-        state.heap.addUnservedBytes(-reservation.header().heapBytes());
+        state.heap.addReservedBytes(-reservation.header().heapBytes());
+        state.heap.removeCopy(reservation.mailbox());
         state.discardContent(reservation.mailbox());
     }
 
@@ -213,9 +215,10 @@ public final class MoveApplier {
                 chunk.streamId(),
                 expectedIndex + 1,
                 chunk.heapBytes());
-        state.heap.addUnservedBytes((chunk.last() ? 0 : chunk.heapBytes()) - header.heapBytes());
+        state.heap.addReservedBytes((chunk.last() ? 0 : chunk.heapBytes()) - header.heapBytes());
         Mailbox mailbox = reservation.mailbox();
         if (chunk.chunkIndex() == 0) {
+            state.heap.removeCopy(mailbox);
             state.discardContent(mailbox);
             mailbox = new Mailbox(mailbox.id, mailbox.name, state.store);
         }
@@ -227,6 +230,7 @@ public final class MoveApplier {
         if (chunk.last()) {
             state.adoptLimits(chunk.limits());
             state.reservations.remove(mailbox.id);
+            state.heap.removeCopy(mailbox);
             boolean isReservationLost = header.id() <= state.recovery.maxLostReservationId;
             if (isReservationLost) {
                 RecoveryApplier.skipLostIdentifiers(state, mailbox);
