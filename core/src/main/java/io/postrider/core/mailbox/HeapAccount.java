@@ -70,6 +70,10 @@ public final class HeapAccount {
         return stagedBytes;
     }
 
+    public int getStageCount() {
+        return stagedBytesByMailboxId.size();
+    }
+
     private void setStagedBytes(Mailbox mailbox, long byteCount) {
         if (byteCount > 0) {
             stagedBytes += byteCount - stagedBytesByMailboxId.put(mailbox.id, byteCount);
@@ -214,7 +218,7 @@ public final class HeapAccount {
         long contentBytes = switch (value) {
             case byte[] params -> ProcessHeap.measureArray(params.length);
             case GroupCode code -> ProcessHeap.measureArray(code.getByteCount());
-            case String controller -> ProcessHeap.measureArray(controller.length());
+            case String controller -> ProcessHeap.measureArray(ProcessHeap.measureText(controller));
             default -> SHARED_VALUE_BYTES;
         };
         charge.addBytes(sign * (SHARED_VALUE_BYTES + contentBytes));

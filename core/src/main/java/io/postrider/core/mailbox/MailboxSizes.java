@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.core.heap.ProcessHeap;
 import io.postrider.core.shard.group.state.Briefcase;
 import io.postrider.core.shard.subscription.state.Subscription;
 import io.postrider.protocol.model.BriefcaseChange;
@@ -38,7 +39,7 @@ public final class MailboxSizes {
         long byteCount = measureNewMailbox(mailbox.name, 0)
                 + mailbox.channels.getHeapBytes()
                 + mailbox.requests.getHeapBytes()
-                + mailbox.getStagedBytes()
+                + (mailbox.stage == null ? 0 : mailbox.stage.getHeapBytes())
                 + (long) HAND_OVER_BYTES * mailbox.getHandOvers().size()
                 + (long) PENDING_MOVE_BYTES * mailbox.moves.size()
                 + (mailbox.history == null ? 0 : mailbox.history.getHeapBytes());
@@ -52,20 +53,23 @@ public final class MailboxSizes {
                     + (group.replay == null ? 0 : group.replay.getHeapBytes())
                     + (group.error == null
                             ? 0
-                            : group.error.message().length()
-                                    + group.error.stack().length());
+                            : ProcessHeap.measureText(group.error.message())
+                                    + ProcessHeap.measureText(group.error.stack()));
         }
         if (mailbox.outbox != null) {
-            byteCount += OUTBOX_BYTES + (long) ROUTE_BYTES * mailbox.getRoutes().size() + mailbox.getOutboxBytes();
+            byteCount += OUTBOX_BYTES
+                    + (long) ROUTE_BYTES * mailbox.getRoutes().size()
+                    + mailbox.getOutboxBytes()
+                    + mailbox.outbox.getPaddingBytes();
         }
         if (mailbox.diagnostics != null) {
-            byteCount += DIAGNOSTICS_BYTES + mailbox.diagnostics.getLogBytes() + mailbox.getDeadLetterBytes();
+            byteCount += DIAGNOSTICS_BYTES + mailbox.diagnostics.getHeapBytes();
         }
         return byteCount;
     }
 
     public static long measureNewMailbox(String name, int groupCount) {
-        return MAILBOX_BYTES + name.length() + (long) GROUP_BYTES * groupCount;
+        return MAILBOX_BYTES + ProcessHeap.measureText(name) + (long) GROUP_BYTES * groupCount;
     }
 
     /** Returns the size of the code and params that the mailboxes of one creation share. */

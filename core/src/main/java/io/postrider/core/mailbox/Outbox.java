@@ -2,6 +2,7 @@ package io.postrider.core.mailbox;
 
 import io.postrider.core.collection.ImmutableLists;
 import io.postrider.core.handler.Effect;
+import io.postrider.core.heap.ProcessHeap;
 import io.postrider.core.shard.outbox.state.EffectOrder;
 import io.postrider.core.shard.outbox.state.OutboxEntry;
 import io.postrider.core.shard.outbox.state.RepeatCounts;
@@ -63,6 +64,9 @@ public final class Outbox {
     private List<RunningControl> backgroundControls;
 
     private final Mailbox mailbox;
+    /** What the collector needs beyond the sizes of large bodies. Not replicated. */
+    private long paddingBytes;
+
     private long routeCount;
     private long sendCount;
     private long completedSendCount;
@@ -217,6 +221,10 @@ public final class Outbox {
     public void removeRoute(Route route) {
         routes.remove(route.destination);
         lastUsedRoute = null;
+    }
+
+    long getPaddingBytes() {
+        return paddingBytes;
     }
 
     public int getEntryCount() {
@@ -638,6 +646,9 @@ public final class Outbox {
         // The few entries of an outbox that keeps up are not worth a measurement.
         mailbox.isResized |= (mailbox.outboxBytes ^ (mailbox.outboxBytes + byteCount)) >= MAX_UNCHARGED_BYTES;
         mailbox.outboxBytes += byteCount;
+        if (entry.effect() instanceof Effect.Send send) {
+            paddingBytes += sign * ProcessHeap.measurePadding(send.body().length);
+        }
         if (bytesByGroup != null) {
             bytesByGroup.addTo(entry.group(), byteCount);
             bytesByGroup = mailbox.outboxBytes == 0 ? null : bytesByGroup;

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.core.heap.ProcessHeap;
 import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxSizes;
+import io.postrider.core.shard.timer.state.StagedEvent;
 import io.postrider.core.shard.timer.state.Timer;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.GroupSpec;
@@ -60,6 +63,23 @@ class HeapAccountTest {
             shard.execute(id, new Operation.Delete(true, false));
         }
         assertThat(shard.state.heap.getBytes()).isZero();
+    }
+
+    /** G1 gives a body of this size two regions. */
+    @Test
+    void chargeCoversTheRegionsOfStagedBodies() {
+        ProcessHeap.setRegionBytes(LARGE_BYTES);
+        try {
+            Mailbox mailbox = shard.createMailbox(1, ShardFixture.createGroup("check"));
+
+            mailbox.stageEvent(
+                    new StagedEvent(1, "camera", 1, 1, 0, new byte[LARGE_BYTES], 0, 0, StagedEvent.Source.CLIENT));
+            mailbox.getOrCreateOutbox().add(0, "check", new Effect.Send("output", new byte[LARGE_BYTES]));
+
+            assertThat(MailboxSizes.measureMailbox(mailbox)).isGreaterThan(4L * LARGE_BYTES);
+        } finally {
+            ProcessHeap.setRegionBytes(0);
+        }
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.value.Values;
@@ -106,9 +107,13 @@ class GrowthAdmissionTest {
     }
 
     @Test
-    void oneLargeStagedMessageForEachMailboxStaysWithinTheHeap() {
+    void oneLargeStagedMessageForEachMailboxCausesNoShortageAndTheAwaitedInputPasses() {
         List<MailboxHistory> rigs = createMailboxes(40);
-        rigs.forEach(rig -> startBufferedDevice(rig.state.name));
+        SenderHistory device = scenario.openSender("device");
+        List<SendStream> uploads =
+                rigs.stream().map(rig -> device.getStream(rig.state.name)).toList();
+        uploads.forEach(upload -> upload.sendBufferedMessage(0));
+        uploads.forEach(scenario::waitUntilAnswered);
         SenderHistory camera = scenario.openSender(null);
         List<SendStream> streams =
                 rigs.stream().map(rig -> camera.getStream(rig.state.name)).toList();
@@ -117,7 +122,65 @@ class GrowthAdmissionTest {
 
         sendOneByOne(streams, 30_000);
 
-        assertThat(getMaxUsedPercent()).isBetween(60L, 80L);
+        assertThat(getMaxUsedPercent()).isBetween(40L, 59L);
+        // Not even a small message of another input would pass now.
+        cluster.getNodes().forEach(node -> node.setLiveHeapBytes(HEAP_BYTES / 100 * 20));
+        uploads.getLast().sendBufferedMessage(5000);
+        scenario.scheduler.runFor(5000);
+        assertThat(uploads.getLast().getUnansweredCount()).isZero();
+    }
+
+    @Test
+    void fullStageDoesNotThrottleTheSortingOfANeighbor() {
+        scenario.createMailbox("awaiting", scenario.getMachine(0), "check");
+        scenario.createMailbox("live", scenario.getMachine(0), "check");
+        startBufferedDevice("awaiting");
+        scenario.openStream("live");
+        SendStream live = scenario.openStream("live");
+        sendSlowly(scenario.openStream("awaiting"), 10, 4000);
+        cluster.getNodes().forEach(node -> node.setLiveHeapBytes(HEAP_BYTES / 100 * 54));
+        scenario.scheduler.runFor(2000);
+
+        sendSlowly(live, 100, 1000);
+        scenario.scheduler.runFor(1000);
+
+        assertThat(live.getUnansweredCount()).isZero();
+        assertThat(scenario.countRefusals(DataResponse.Reason.BACKLOG_FULL)).isZero();
+    }
+
+    @Test
+    void largeMailboxRaisesItsFirstAlarmAndDeletesItselfInAShortage() {
+        MailboxHistory rig = scenario.createMailbox("rig", scenario.getMachine(0), "check");
+        MailboxHistory pager = scenario.createMailbox("pager", scenario.getMachine(1), "check");
+        SendStream stream = scenario.openStream("rig");
+        setMessageHandler(run -> run.writeField(HEAP_BYTES / 20));
+        scenario.sendMessages(stream, 1);
+        scenario.waitUntilHandled("rig");
+        long freePercent = 68 - getMaxUsedPercent();
+        cluster.getNodes().forEach(node -> node.setLiveHeapBytes(HEAP_BYTES / 100 * freePercent));
+
+        setMessageHandler(run -> {
+            if (run.getInvocation().mailbox().equals("rig")) {
+                scenario.history.emitMessage(run, "pager", 20);
+            }
+        });
+        scenario.sendMessages(stream, 1);
+        cluster.waitUntil("the alarm is handled", () -> pager.getGroup("check").countRuns(Handler.MESSAGE) == 1);
+
+        cluster.getNodes().forEach(node -> node.setLiveHeapBytes(HEAP_BYTES / 100 * 75));
+        setMessageHandler(run -> run.emitEffect(new Effect.DeleteMailbox("rig", true)));
+        scenario.sendMessages(stream, 1);
+        cluster.waitUntil("the mailbox is deleted", rig::isDeletionStarted);
+    }
+
+    @Test
+    void textBeyondLatin1CountsTwice() {
+        cluster.getHandlers().setBehavior(run -> run.emitEffect(new Effect.Log("\u03a9".repeat(16_000))));
+
+        createMailboxes(10);
+        scenario.scheduler.runFor(1000);
+
+        assertThat(getMaxUsedPercent()).isGreaterThanOrEqualTo(100L * 10 * 32_000 / HEAP_BYTES);
     }
 
     @Test

@@ -73,9 +73,10 @@ class HeapLimitsTest {
         scenario.scheduler.runFor(3000);
         assertThat(alerts.state.channels.asList()).hasSize(1);
         assertThat(listReasons())
-                .singleElement()
-                .asString()
-                .contains(node.getInfo().getName(), "refuses new state");
+                .satisfiesExactly(
+                        reason -> assertThat(reason).contains(node.getInfo().getName(), "refuses new state"),
+                        // Its route to that mailbox is new too.
+                        reason -> assertThat(reason).contains("'rig'", "'check' is paused"));
 
         node.setLiveHeapBytes(0);
         scenario.finishAndCheck();

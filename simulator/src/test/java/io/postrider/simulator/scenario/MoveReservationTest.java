@@ -81,6 +81,33 @@ class MoveReservationTest {
                 .hasSize(1);
     }
 
+    @Test
+    void leadersThatReserveTheSameFreeHeapDoNotAllAcceptTheirMailboxes() {
+        for (int index = 0; index < 3; index++) {
+            stageMessages(createStagingMailbox("rig/" + index, index), 15);
+        }
+        List<Runnable> deliveries = new ArrayList<>();
+        cluster.getNetwork().addFilter((_, _, type, frame, delivery) -> {
+            Object request =
+                    type == FrameType.REQUEST ? RequestFrame.CODEC.decode(frame).request() : null;
+            if (request instanceof DataRequest.Reserve && deliveries.size() < 3) {
+                deliveries.add(delivery);
+                return false;
+            }
+            return !(request instanceof DirectoryRequest.UpdateLocations);
+        });
+        for (int index = 0; index < 3; index++) {
+            var _ = scenario.startMove("rig/" + index, scenario.getMachine((index + 1) % 3));
+        }
+        cluster.waitUntil("the reservations are requested", () -> deliveries.size() == 3);
+
+        deliveries.forEach(Runnable::run);
+        scenario.scheduler.runFor(5000);
+
+        assertThat(cluster.getNodes())
+                .allMatch(node -> node.getPages().getHeapBudget().getUsedBytes() < HEAP_BYTES / 100 * 70);
+    }
+
     /** Returns the stream of a live sender, whose messages wait for a buffered device. */
     private SendStream createStagingMailbox(String name, int machineIndex) {
         scenario.createMailbox(name, scenario.getMachine(machineIndex), "check");

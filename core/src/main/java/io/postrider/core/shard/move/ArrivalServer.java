@@ -34,13 +34,18 @@ public final class ArrivalServer {
     static final int MAX_DESTINATIONS = 16;
 
     private static final long AUDIT_INTERVAL_MS = 3000;
+    /** By then, a source has usually logged the abort that follows a refusal. */
+    private static final long ABORT_DELAY_MS = 300;
 
     /** Replicas poll their free space and report their heaps, so a move that starts just after space was freed waits for their next reports. */
     private static final long SPACE_CHECK_DELAY_MS = 1000;
+    /** A reservation needs no confirmation if this many leaders of a node's replicas could grant as much at once. */
+    private static final int CONCURRENT_LEADER_COUNT = 8;
 
     private final Leadership leadership;
     private final MoveDriver moves;
     private final DeferredTask audit;
+    private final DeferredTask abortAudit;
     private final Set<Long> queriedReservationIds = new HashSet<>();
     private long highestAuditedId;
     /** The heap of the admitted reservations that have not applied yet. */
@@ -50,6 +55,7 @@ public final class ArrivalServer {
         this.leadership = leadership;
         this.moves = moves;
         audit = new DeferredTask(leadership, AUDIT_INTERVAL_MS, this::auditReservations);
+        abortAudit = new DeferredTask(leadership, ABORT_DELAY_MS, this::auditReservations);
         audit.request();
     }
 
@@ -149,14 +155,32 @@ public final class ArrivalServer {
         return leadership.heap.checkReservationGrowth(Math.max(0, heapBytes - reservedBytes));
     }
 
-    private void admitReservation(DataRequest.Reserve request, Consumer<Response> responder) {
+    private void admitReservation(DataRequest.Reserve request, Consumer<Response> sender) {
         pendingHeapBytes += request.heapBytes();
+        Consumer<Response> responder =
+                leadership.heap.checkReservationGrowth(CONCURRENT_LEADER_COUNT * pendingHeapBytes) == null
+                        ? sender
+                        : response -> confirmReservation(response, sender);
         if (request.isUrgent()) {
             reserve(request, responder);
             warmUp(request, () -> {});
         } else {
             warmUp(request, () -> reserve(request, responder));
         }
+    }
+
+    /** Waits until the accounts show what other leaders have reserved meanwhile. The source's abort then ends a refused reservation. */
+    private void confirmReservation(Response response, Consumer<Response> responder) {
+        leadership.schedule(SPACE_CHECK_DELAY_MS, () -> {
+            Failure shortage = leadership.heap.checkReservationGrowth(0);
+            if (shortage != null && response instanceof DataResponse.Reserved reserved) {
+                highestAuditedId = Math.max(highestAuditedId, reserved.reservationId());
+                abortAudit.request();
+                responder.accept(shortage);
+            } else {
+                responder.accept(response);
+            }
+        });
     }
 
     private void warmUp(DataRequest.Reserve request, Runnable onDone) {

@@ -510,11 +510,7 @@ public final class OutgoingMove {
             phase = Phase.COPYING;
             wasReservationSlow = leadership.getMonotonicMs() - roundStartMs >= SLOW_ROUND_MS;
             reservationId = reserved.reservationId();
-            // Two leaders can reserve the same free heap at once. A round, which either can refuse, confirms a large
-            // reservation.
-            long confirmedBytes = heapBytes > 4 * leadership.growth.budget.getMaxUnreservedMoveBytes() ? 0 : heapBytes;
-            transfer =
-                    new MailboxTransfer(leadership, link, mailbox, destinationShardId, reservationId, confirmedBytes);
+            transfer = new MailboxTransfer(leadership, link, mailbox, destinationShardId, reservationId, heapBytes);
             transfer.addCredit(isBusy ? leadership.context.settings().chunkBytes() : 0);
             advance();
         } else {

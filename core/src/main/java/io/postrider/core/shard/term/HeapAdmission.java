@@ -8,6 +8,7 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.topology.Membership;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public final class HeapAdmission {
     private final HeapBudget budget;
     private final ArrayDeque<Reservation> reservations = new ArrayDeque<>();
     private long reservedBytes;
+    private List<HeapUsage> tickUsages = List.of();
     private List<HeapUsage> followerUsages = List.of();
 
     /** The shard's charge one tick before those reports. They may lack its growth since then. */
@@ -48,11 +50,25 @@ public final class HeapAdmission {
     public void setFollowerUsages(List<HeapUsage> usages) {
         reportedShardBytes = lastTickShardBytes;
         lastTickShardBytes = getShardBytes();
-        updateFollowerUsages(usages);
+        tickUsages = usages;
+        adoptUsages(usages);
     }
 
-    /** Takes reports that have arrived since the last tick. */
+    /** Takes reports that have arrived since the last tick. Only growth beyond the shard's own is news. */
     public void updateFollowerUsages(List<HeapUsage> usages) {
+        List<HeapUsage> merged = new ArrayList<>(usages);
+        for (int index = 0; usages.size() == tickUsages.size() && index < usages.size(); index++) {
+            HeapUsage usage = usages.get(index);
+            HeapUsage previous = tickUsages.get(index);
+            if (usage.maxBytes() == previous.maxBytes()) {
+                long usedBytes = Math.max(previous.usedBytes(), usage.usedBytes() - getUnreportedBytes());
+                merged.set(index, new HeapUsage(usedBytes, usage.maxBytes()));
+            }
+        }
+        adoptUsages(merged);
+    }
+
+    private void adoptUsages(List<HeapUsage> usages) {
         followerUsages = usages;
         maxUnrestrictedShardBytes = Long.MAX_VALUE;
         for (HeapUsage usage : usages) {

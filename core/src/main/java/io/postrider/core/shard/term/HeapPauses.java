@@ -4,6 +4,7 @@ import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.heap.HeapLevel;
+import io.postrider.core.heap.ProcessHeap;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxSizes;
@@ -22,6 +23,9 @@ public final class HeapPauses {
     /** Far from the limits, the commit window bounds the uncharged growth of smaller briefcases, and of effects. */
     private static final int MAX_UNCHARGED_COMMIT_BYTES = 8 << 10;
 
+    /** No shortage refuses a run of this size with which a mailbox deletes itself. */
+    private static final int MAX_DELETING_COMMIT_BYTES = 4 << 10;
+
     private static final int MIN_TEXT_LENGTH = 200;
     private static final String TRUNCATION_SUFFIX = " [truncated for lack of heap]";
 
@@ -32,6 +36,9 @@ public final class HeapPauses {
 
     /** {@code failure} is the error of a run that has not been recorded. */
     private record Pause(RunGrowth growth, @Nullable String failure) {}
+
+    /** The arguments of {@link HeapAdmission#isWithinShare}. */
+    private record Demand(HeapLevel level, long totalBytes, long growthBytes) {}
 
     HeapPauses(Leadership leadership) {
         this.leadership = leadership;
@@ -47,40 +54,48 @@ public final class HeapPauses {
             List<Effect> effects,
             int addedTimerCount) {
         Mailbox mailbox = group.mailbox;
-        long stateBytes = RunGrowth.measureNewRoutes(mailbox, effects);
-        if (addedTimerCount > 0) {
-            long timerBytes = (long) MailboxSizes.TIMER_BYTES * addedTimerCount;
-            leadership.messages.recordTimerGrowth(mailbox, timerBytes);
-            stateBytes += timerBytes;
+        long routeBytes = RunGrowth.measureNewRoutes(mailbox, effects);
+        long stateBytes = (long) MailboxSizes.TIMER_BYTES * Math.max(0, addedTimerCount);
+        if (stateBytes > 0) {
+            leadership.messages.recordTimerGrowth(mailbox, stateBytes);
         }
         boolean isSmall = change == null
                 || (change instanceof BriefcaseChange.Whole whole
                         && whole.value().length <= MAX_UNCHARGED_COMMIT_BYTES);
-        if (stateBytes == 0 && isSmall && heap.isUnrestricted(0)) {
+        if (stateBytes + routeBytes == 0 && isSmall && heap.isUnrestricted(0)) {
             return true;
         }
         long outputBytes = RunGrowth.measureOutput(effects);
         if (task.handler == Handler.DETACH) {
             // Its briefcase is about to leave, and a delete waits for it.
-            return admitGrowth(group, new RunGrowth(0, stateBytes + outputBytes), null, 1);
+            return admitGrowth(group, new RunGrowth(0, 0, stateBytes + routeBytes + outputBytes), null, 1);
         }
-        stateBytes += change == null ? 0 : MailboxSizes.measureGrowth(group, change);
-        RunGrowth growth = new RunGrowth(Math.max(0, stateBytes), outputBytes);
+        stateBytes = Math.max(0, stateBytes + (change == null ? 0 : MailboxSizes.measureGrowth(group, change)));
+        RunGrowth growth = new RunGrowth(stateBytes, routeBytes, outputBytes);
+        if (growth.getTotalBytes() <= MAX_DELETING_COMMIT_BYTES
+                && mailbox.getUndeliveredBytes() == 0
+                && effects.stream().anyMatch(effect -> isDeletionOf(mailbox, effect))) {
+            return true;
+        }
         boolean isAdmitted = admitGrowth(group, growth, null, task.runCount);
         if (isAdmitted && (change != null || !effects.isEmpty())) {
-            leadership.pendingCommits.addGrowth(growth.stateBytes());
+            leadership.pendingCommits.addGrowth(stateBytes + routeBytes);
         }
         return isAdmitted;
     }
 
+    private static boolean isDeletionOf(Mailbox mailbox, Effect effect) {
+        return effect instanceof Effect.DeleteMailbox delete && delete.mailbox().equals(mailbox.name);
+    }
+
     /** Like {@link #admitRuns}, for a failure that may keep a message of {@code recordBytes} in the heap. */
     public boolean admitFailure(Group group, TaskResult.Failed failed, int recordBytes) {
-        long errorBytes = (long) MailboxSizes.DIAGNOSTICS_BYTES
-                + failed.message().length()
-                + failed.stack().length();
+        long errorBytes = MailboxSizes.DIAGNOSTICS_BYTES
+                + ProcessHeap.measureText(failed.message())
+                + ProcessHeap.measureText(failed.stack());
         RunGrowth growth = group.skipsFailingEvents() || group.isReplaying()
-                ? new RunGrowth(errorBytes + recordBytes, 0)
-                : new RunGrowth(0, errorBytes);
+                ? new RunGrowth(errorBytes + ProcessHeap.measureArray(recordBytes), 0, 0)
+                : new RunGrowth(0, 0, errorBytes);
         return admitGrowth(group, growth, failed.message(), 1);
     }
 
@@ -123,15 +138,11 @@ public final class HeapPauses {
         if (growth.getTotalBytes() == 0) {
             return prefix + pause.failure();
         }
-        Mailbox mailbox = group.mailbox;
+        Demand demand = findRefusedDemand(group.mailbox, growth, 0);
         return prefix
-                + (growth.outputBytes() == 0 || !hasStateSpace(mailbox, growth, 0)
-                        ? heap.describeShortage(
-                                HeapLevel.GROWTH,
-                                mailbox.chargedHeapBytes + growth.stateBytes(),
-                                growth.getTotalBytes())
-                        : heap.describeShortage(
-                                HeapLevel.ESSENTIAL, growth.computeTotalOutputBytes(mailbox), growth.getTotalBytes()))
+                + (demand == null
+                        ? "it is about to resume"
+                        : heap.describeShortage(demand.level(), demand.totalBytes(), demand.growthBytes()))
                 + (pause.failure() == null ? "" : "; its run has failed: " + pause.failure());
     }
 
@@ -144,7 +155,7 @@ public final class HeapPauses {
     }
 
     private String truncateText(String text) {
-        long maxLength = Math.max(MIN_TEXT_LENGTH, heap.computeShareBytes(HeapLevel.AVOIDABLE, 0));
+        long maxLength = Math.max(MIN_TEXT_LENGTH, heap.computeShareBytes(HeapLevel.AVOIDABLE, 0) / Character.BYTES);
         if (text.length() - TRUNCATION_SUFFIX.length() <= maxLength) {
             return text;
         }
@@ -156,35 +167,35 @@ public final class HeapPauses {
         if (growth.getTotalBytes() == 0) {
             return true;
         }
-        boolean isAdmitted = hasSpace(group.mailbox, growth, 0);
+        boolean isAdmitted = findRefusedDemand(group.mailbox, growth, 0) == null;
         if (isAdmitted) {
             leadership.state.heap.chargeInAdvance(group.mailbox, growth.getTotalBytes());
         } else {
             // The next task ends earlier, so only the output of one run must fit.
             long outputBytes = Math.ceilDiv(growth.outputBytes(), Math.max(1, runCount));
-            pauseGroup(group, new Pause(new RunGrowth(growth.stateBytes(), outputBytes), failure));
+            pauseGroup(group, new Pause(new RunGrowth(growth.stateBytes(), growth.routeBytes(), outputBytes), failure));
         }
         return isAdmitted;
     }
 
-    /** Output is judged by its own size, so that a large mailbox still drains its backlog and raises its alarms. */
-    private boolean hasSpace(Mailbox mailbox, RunGrowth growth, long otherGrowthBytes) {
-        return hasStateSpace(mailbox, growth, otherGrowthBytes)
-                && (growth.outputBytes() == 0
-                        || heap.isWithinShare(
-                                HeapLevel.ESSENTIAL,
-                                growth.computeTotalOutputBytes(mailbox),
-                                otherGrowthBytes + growth.getTotalBytes()));
+    /** Routes and output are judged by their own sizes, so that a large mailbox still drains its backlog and raises its alarms. */
+    private @Nullable Demand findRefusedDemand(Mailbox mailbox, RunGrowth growth, long otherGrowthBytes) {
+        long outputGrowthBytes = otherGrowthBytes + growth.getTotalBytes();
+        long lastingBytes =
+                outputGrowthBytes - growth.outputBytes() + leadership.pendingCommits.estimateConcurrentGrowthBytes();
+        Demand demand = growth.stateBytes() == 0
+                ? null
+                : checkDemand(HeapLevel.GROWTH, mailbox.chargedHeapBytes + growth.stateBytes(), lastingBytes);
+        if (demand == null && growth.routeBytes() > 0) {
+            demand = checkDemand(growth.getRouteLevel(mailbox), growth.computeTotalRouteBytes(mailbox), lastingBytes);
+        }
+        return demand == null && growth.outputBytes() > 0
+                ? checkDemand(HeapLevel.ESSENTIAL, growth.computeTotalOutputBytes(mailbox), outputGrowthBytes)
+                : demand;
     }
 
-    private boolean hasStateSpace(Mailbox mailbox, RunGrowth growth, long otherGrowthBytes) {
-        return growth.stateBytes() == 0
-                || heap.isWithinShare(
-                        HeapLevel.GROWTH,
-                        mailbox.chargedHeapBytes + growth.stateBytes(),
-                        otherGrowthBytes
-                                + growth.stateBytes()
-                                + leadership.pendingCommits.estimateConcurrentGrowthBytes());
+    private @Nullable Demand checkDemand(HeapLevel level, long totalBytes, long growthBytes) {
+        return heap.isWithinShare(level, totalBytes, growthBytes) ? null : new Demand(level, totalBytes, growthBytes);
     }
 
     private void pauseGroup(Group group, Pause pause) {
@@ -198,7 +209,7 @@ public final class HeapPauses {
         long totalGrowthBytes = 0;
         for (Map.Entry<Group, Pause> entry : pauses.entrySet()) {
             RunGrowth growth = entry.getValue().growth();
-            if (hasSpace(entry.getKey().mailbox, growth, totalGrowthBytes)) {
+            if (findRefusedDemand(entry.getKey().mailbox, growth, totalGrowthBytes) == null) {
                 totalGrowthBytes += growth.getTotalBytes();
                 resumed.add(entry.getKey());
             }

@@ -4,16 +4,19 @@ import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.heap.HeapLevel;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.HeapAccount;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxSizes;
 import io.postrider.core.shard.inbox.state.Inbox;
 import io.postrider.core.shard.timer.apply.StageApplier;
+import io.postrider.core.shard.timer.state.HandOver;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Admits the events of a mailbox against the heap, which holds a reference to each, the staged messages, and the timers that they set. */
 public final class MessageAdmission {
@@ -22,6 +25,8 @@ public final class MessageAdmission {
     private static final int REFUSAL_EXPIRY_MS = 5000;
     /** A full backlog takes this many ticks after its last message, so that a watchdog still expires. */
     private static final int MAX_TRAILING_TICK_COUNT = 16;
+    /** An input that is this far behind is absent, and not merely slower than the others. */
+    private static final int MAX_SORTING_DELAY_MS = 1000;
     /** More than this in the log's queue is a commit, which has been charged. */
     private static final long MAX_PENDING_MESSAGE_BYTES = 4 << 20;
 
@@ -31,6 +36,9 @@ public final class MessageAdmission {
     private final DeferredTask check;
     private final Map<Mailbox, TimerRefusal> timerRefusals = new LinkedHashMap<>();
     private final Map<Mailbox, StageRefusal> stageRefusals = new LinkedHashMap<>();
+    /** For those mailboxes, the name of the input that held the last frontier. */
+    private final Map<Mailbox, String> slowestSenders = new LinkedHashMap<>();
+
     private final Long2LongMap abandonedTimesMs = new Long2LongOpenHashMap();
 
     /** The size and the time at which the timers of a mailbox made it refuse messages. */
@@ -84,6 +92,17 @@ public final class MessageAdmission {
         return abandonedTimesMs.isEmpty() ? Long.MIN_VALUE : abandonedTimesMs.getOrDefault(mailbox.id, Long.MIN_VALUE);
     }
 
+    /** {@code handOver} is null unless it is slower than {@code channel}. */
+    public void recordSlowestInput(Mailbox mailbox, @Nullable Channel channel, @Nullable HandOver handOver) {
+        if (!stageRefusals.isEmpty() && stageRefusals.containsKey(mailbox)) {
+            slowestSenders.put(
+                    mailbox,
+                    handOver != null
+                            ? handOver.successor()
+                            : channel == null ? "" : channel.sender.identity().name());
+        }
+    }
+
     /** Returns the mailboxes that refuse messages for a reason other than their backlog. */
     public Stream<Mailbox> listRefusingMailboxes() {
         return Stream.concat(timerRefusals.keySet().stream(), stageRefusals.keySet().stream())
@@ -95,7 +114,8 @@ public final class MessageAdmission {
                 ? "its timers grow, so it refuses messages: "
                         + heap.describeShortage(HeapLevel.MESSAGES, mailbox.chargedHeapBytes, 0)
                 : "its messages wait for an input that is behind, so it refuses more: "
-                        + heap.describeShortage(getStageLevel(), mailbox.getStagedBytes(), 0);
+                        + heap.describeShortage(
+                                getStageLevel(mailbox, mailbox.getStagedBytes()), mailbox.getStagedBytes(), 0);
     }
 
     void removeMailbox(Mailbox mailbox) {
@@ -124,24 +144,33 @@ public final class MessageAdmission {
     /** Any of the proposals that have not applied may be staged too. */
     private boolean hasStageSpace(Mailbox mailbox, int channelId, long byteCount, long batchBytes) {
         long growthBytes = byteCount + getPendingMessageBytes() + batchBytes;
-        Channel channel = mailbox.stage == null ? null : mailbox.channels.findById(channelId);
-        if (channel != null && StageApplier.hasStagedEvent(mailbox, channel)) {
-            return heap.isWithinShare(getStageLevel(), mailbox.getStagedBytes() + byteCount, growthBytes);
-        }
         boolean mayStage = mailbox.stage != null
                 || mailbox.getExpectedLimitMs() < getPresentMs(mailbox)
                 || byteCount > budget.getMinQueueBytes();
-        // This may be the awaited input, so the stage does not count.
-        return !mayStage || heap.isWithinShare(HeapLevel.ESSENTIAL, byteCount, growthBytes);
+        Channel channel = mayStage ? mailbox.channels.findById(channelId) : null;
+        if (channel == null) {
+            return true;
+        }
+        long totalBytes = mailbox.getStagedBytes() + byteCount;
+        // The awaited input releases the stage, which therefore does not count.
+        return heap.isWithinShare(getStageLevel(mailbox, totalBytes), totalBytes, growthBytes)
+                || (channel.sender.identity().name().equals(slowestSenders.get(mailbox))
+                        && !StageApplier.hasStagedEvent(mailbox, channel)
+                        && heap.isWithinShare(HeapLevel.ESSENTIAL, byteCount, growthBytes));
     }
 
     private long getPendingMessageBytes() {
         return Math.min(leadership.getPendingBytes(), MAX_PENDING_MESSAGE_BYTES);
     }
 
-    /** A node that other state fills must still sort some messages. */
-    private HeapLevel getStageLevel() {
-        return leadership.state.heap.getStagedBytes() < budget.getMinQueueBytes()
+    /** Only the long waits of the larger stages are avoidable. A node that other state fills must still sort some messages. */
+    private HeapLevel getStageLevel(Mailbox mailbox, long stagedBytes) {
+        if (getPresentMs(mailbox) - mailbox.getExpectedLimitMs() < MAX_SORTING_DELAY_MS) {
+            return HeapLevel.ESSENTIAL;
+        }
+        HeapAccount account = leadership.state.heap;
+        return account.getStagedBytes() < budget.getMinQueueBytes()
+                        || 2 * stagedBytes * account.getStageCount() < account.getStagedBytes()
                 ? HeapLevel.GROWTH
                 : HeapLevel.AVOIDABLE;
     }
@@ -186,6 +215,7 @@ public final class MessageAdmission {
             return byteCount < entry.getValue().byteCount() || heap.isWithinShare(HeapLevel.MESSAGES, byteCount, 0);
         });
         stageRefusals.values().removeIf(refusal -> leadership.getMonotonicMs() - refusal.lastMs() > REFUSAL_EXPIRY_MS);
+        slowestSenders.keySet().retainAll(stageRefusals.keySet());
         if (!timerRefusals.isEmpty() || !stageRefusals.isEmpty()) {
             check.request();
         }

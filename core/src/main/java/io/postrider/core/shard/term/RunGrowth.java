@@ -1,6 +1,8 @@
 package io.postrider.core.shard.term;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.core.heap.HeapLevel;
+import io.postrider.core.heap.ProcessHeap;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxSizes;
 import io.postrider.core.mailbox.Outbox;
@@ -12,11 +14,14 @@ import java.util.Set;
 /**
  * The heap that the outcome of a task adds on every replica.
  *
- * @param stateBytes what stays: the briefcase, timers, routes and dead letters
+ * @param stateBytes what stays and counts with the whole mailbox: the briefcase, timers and dead letters
+ * @param routeBytes the new routes
  * @param outputBytes what is delivered or expires: outbox entries, log lines and the error of a suspension
  */
-record RunGrowth(long stateBytes, long outputBytes) {
-    static final RunGrowth NONE = new RunGrowth(0, 0);
+record RunGrowth(long stateBytes, long routeBytes, long outputBytes) {
+    static final RunGrowth NONE = new RunGrowth(0, 0, 0);
+    /** The first routes of a mailbox carry its alarms. */
+    private static final int MAX_ESSENTIAL_ROUTE_BYTES = MailboxSizes.OUTBOX_BYTES + 4 * MailboxSizes.ROUTE_BYTES;
 
     /** Returns the size of the routes that {@code effects} would add to the applied outbox of {@code mailbox}. */
     static long measureNewRoutes(Mailbox mailbox, List<Effect> effects) {
@@ -41,7 +46,16 @@ record RunGrowth(long stateBytes, long outputBytes) {
     }
 
     static long measureOutput(List<Effect> effects) {
-        return effects.stream().mapToLong(OutboxEntry::measureEffect).sum();
+        long byteCount = 0;
+        for (Effect effect : effects) {
+            byteCount += OutboxEntry.measureEffect(effect)
+                    + switch (effect) {
+                        case Effect.Send send -> ProcessHeap.measurePadding(send.body().length);
+                        case Effect.Log log -> ProcessHeap.measureWideExcess(log.text());
+                        default -> 0;
+                    };
+        }
+        return byteCount;
     }
 
     /** Returns the size to which the output of {@code mailbox} would grow. */
@@ -52,8 +66,18 @@ record RunGrowth(long stateBytes, long outputBytes) {
                 + (mailbox.diagnostics == null ? 0 : mailbox.diagnostics.getLogBytes());
     }
 
+    /** Returns the size to which the routes of {@code mailbox} would grow. */
+    long computeTotalRouteBytes(Mailbox mailbox) {
+        return routeBytes
+                + (long) MailboxSizes.ROUTE_BYTES * mailbox.getRoutes().size();
+    }
+
+    HeapLevel getRouteLevel(Mailbox mailbox) {
+        return computeTotalRouteBytes(mailbox) <= MAX_ESSENTIAL_ROUTE_BYTES ? HeapLevel.ESSENTIAL : HeapLevel.GROWTH;
+    }
+
     long getTotalBytes() {
-        return stateBytes + outputBytes;
+        return stateBytes + routeBytes + outputBytes;
     }
 
     private static boolean usesOutbox(Effect effect) {

@@ -81,6 +81,7 @@ final class InputTracker {
             slowestHandOver =
                     frontier.timeMs < previousMs ? mailbox.getHandOvers().get(index) : slowestHandOver;
         }
+        leadership.messages.recordSlowestInput(mailbox, frontier.slowestChannel, slowestHandOver);
         if (frontier.timeMs < Math.min(frontier.targetMs, nowMs + mailbox.clockOffsetMs - AwaitedInputs.MIN_LAG_MS)) {
             mailbox.awaitedInput = AwaitedInputs.describeInput(mailbox, frontier.slowestChannel, slowestHandOver);
         } else if (mailbox.awaitedInput != null

@@ -68,7 +68,7 @@ public final class Briefcase {
         byte[] encoded = key == null ? null : key.value();
         return key == null || encoded == null
                 ? 0
-                : KEY_HEAP_BYTES + key.key().length() + ProcessHeap.measureArray(encoded.length);
+                : KEY_HEAP_BYTES + ProcessHeap.measureText(key.key()) + ProcessHeap.measureArray(encoded.length);
     }
 
     /** Hashes the size and the first bytes, so that a large briefcase does not stall the event loop. */

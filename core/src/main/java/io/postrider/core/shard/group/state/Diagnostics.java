@@ -1,5 +1,6 @@
 package io.postrider.core.shard.group.state;
 
+import io.postrider.core.heap.ProcessHeap;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.LogLine;
@@ -24,6 +25,9 @@ public final class Diagnostics {
     private final Object2LongMap<String> deadLetterBytesByGroup = new Object2LongArrayMap<>();
     private long deadLetterBytes;
     private long logBytes;
+    // What the JVM needs beyond those two sizes, which must be equal on all replicas.
+    private long deadLetterExcessBytes;
+    private long logExcessBytes;
     private long lastDeadLetterId;
     private long lastLogId;
     private long skippedLogIdCount;
@@ -69,6 +73,10 @@ public final class Diagnostics {
         return logBytes;
     }
 
+    public long getHeapBytes() {
+        return logBytes + logExcessBytes + deadLetterBytes + deadLetterExcessBytes;
+    }
+
     public Collection<LogLine> getLogLines() {
         return logLines;
     }
@@ -100,7 +108,11 @@ public final class Diagnostics {
                     letter.inDoubt()));
         } else {
             deadLetters.add(letter);
+            deadLetterExcessBytes += ProcessHeap.measureWideExcess(error.message());
         }
+        byte[] record = letter.record();
+        deadLetterExcessBytes += ProcessHeap.measureWideExcess(error.stack())
+                + (record == null ? 0 : ProcessHeap.measurePadding(record.length));
         deadLetterBytes += byteCount;
         deadLetterBytesByGroup.mergeLong(letter.group(), byteCount, Long::sum);
     }
@@ -117,6 +129,7 @@ public final class Diagnostics {
         List<DeadLetter> previousLetters = deadLetters;
         deadLetters = new ArrayList<>();
         deadLetterBytes = 0;
+        deadLetterExcessBytes = 0;
         deadLetterBytesByGroup.clear();
         previousLetters.stream().filter(letter -> !ids.contains(letter.id())).forEach(this::restoreDeadLetter);
     }
@@ -134,6 +147,7 @@ public final class Diagnostics {
     public void restoreLogLine(LogLine line) {
         logLines.add(line);
         logBytes += OVERHEAD_BYTES + line.text().length();
+        logExcessBytes += ProcessHeap.measureWideExcess(line.text());
     }
 
     public void expireLogLines(long timeMs) {
@@ -151,6 +165,8 @@ public final class Diagnostics {
     }
 
     private void removeOldestLogLine() {
-        logBytes -= OVERHEAD_BYTES + logLines.removeFirst().text().length();
+        String text = logLines.removeFirst().text();
+        logBytes -= OVERHEAD_BYTES + text.length();
+        logExcessBytes -= ProcessHeap.measureWideExcess(text);
     }
 }

@@ -126,7 +126,7 @@ public final class RequestLog {
 
     private static long measureFailure(@Nullable Entry entry) {
         return entry != null && entry.result() instanceof Failure failure
-                ? ProcessHeap.measureArray(failure.message().length()) + FAILURE_HEAP_BYTES
+                ? ProcessHeap.measureArray(ProcessHeap.measureText(failure.message())) + FAILURE_HEAP_BYTES
                 : 0;
     }
 

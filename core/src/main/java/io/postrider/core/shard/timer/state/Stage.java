@@ -1,5 +1,6 @@
 package io.postrider.core.shard.timer.state;
 
+import io.postrider.core.heap.ProcessHeap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ public final class Stage {
 
     private long addedCount;
     private long byteCount;
+    private long paddingBytes;
     private long maxTimeMs;
     private long maxMessageTimeMs;
     private int messageCount;
@@ -38,6 +40,7 @@ public final class Stage {
             lastLinkItems.put(event.sender(), item);
         }
         byteCount += event.getByteCount();
+        paddingBytes += ProcessHeap.measurePadding(event.body().length);
         maxTimeMs = Math.max(maxTimeMs, event.timeMs());
         if (event.isMessage()) {
             maxMessageTimeMs = Math.max(maxMessageTimeMs, event.timeMs());
@@ -50,6 +53,7 @@ public final class Stage {
         lastClientItems.remove(item.event.sender(), item);
         lastLinkItems.remove(item.event.sender(), item);
         byteCount -= item.event.getByteCount();
+        paddingBytes -= ProcessHeap.measurePadding(item.event.body().length);
         messageCount -= item.event.isMessage() ? 1 : 0;
         return item.event;
     }
@@ -90,6 +94,11 @@ public final class Stage {
 
     public int getEventCount() {
         return items.size();
+    }
+
+    /** Unlike {@link #getByteCount}, depends on this node's collector, so no applier may use it. */
+    public long getHeapBytes() {
+        return byteCount + paddingBytes;
     }
 
     public long getByteCount() {
