@@ -92,10 +92,15 @@ class ClientQueryTest {
                 .join();
         pollQueries("[]");
         callAsDevice("POST /v1/messages?clientId=" + clientId, message);
-        JsonNode queries;
-        do {
-            queries = pollQueries("[]").readField("/queries");
-        } while (queries.isEmpty());
+        JsonNode queries = pollQueries("[]").readField("/queries");
+        while (queries.at("/0/channelIds").isEmpty()) {
+            // The first message has made the owner ask for the client's clock alone.
+            queries = pollQueries(
+                            queries.isEmpty()
+                                    ? "[]"
+                                    : "[{\"id\": " + queries.at("/0/id") + ", \"clockMs\": 9, \"promises\": []}]")
+                    .readField("/queries");
+        }
         String answer = "[{\"id\": " + queries.at("/0/id") + ", \"clockMs\": 9, \"promises\": ";
         String promise = "{\"promiseMs\": 9}";
 

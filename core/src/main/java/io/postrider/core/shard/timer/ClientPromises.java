@@ -427,7 +427,7 @@ final class ClientPromises {
                 && blockedMs > 0
                 && progress.isPresent
                 && (InputQueries.mustLogBlocks(mailbox)
-                        || ClosedSenders.mayHaveTimer(mailbox, channel, frontier.targetMs - blockedMs))) {
+                        || ClosedSenders.hasPossibleTimer(mailbox, channel, frontier.targetMs - blockedMs))) {
             queries.proposeAlignment(mailbox, channel, reading, progress.sequence);
         } else if (InputQueries.isMisaligned(mailbox, channel, reading)) {
             frontier.awaitsAlignment = true;

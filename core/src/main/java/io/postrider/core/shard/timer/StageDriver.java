@@ -73,7 +73,7 @@ public final class StageDriver {
         // The promise of the mailbox that has an effect may be the awaited one.
         if (merge == null
                 || requestId.sessionId() < 0
-                || !StageApplier.getOrder(operation).waits()
+                || !StageApplier.getOrder(operation).isWaiting()
                 || (operation instanceof Operation.OpenSubscription open
                         && mailbox.findSubscription(open.name()) != null)) {
             return false;

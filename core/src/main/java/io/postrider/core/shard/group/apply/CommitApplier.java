@@ -115,6 +115,7 @@ public final class CommitApplier {
                     Math.min(causeOffset, group.mailbox.getOrCreateOutbox().getRecoveryEndOffset() - 1);
         }
 
+        long firstOffset = group.cursor;
         group.cursor = commit.nextOffset();
 
         group.failureCount = 0;
@@ -123,7 +124,7 @@ public final class CommitApplier {
             state.changeBriefcase(group, briefcase);
         }
         for (int index = 0; index < commit.timers().size(); index++) {
-            TimerApplier.applyChange(group, commit.timers().get(index));
+            TimerApplier.commitChange(state, group, commit.timers().get(index), firstOffset);
         }
         if (doubt != null) {
             TimerApplier.propagateDoubt(state, group, commit.timers(), doubt.durationMs());

@@ -180,7 +180,7 @@ public final class ClockAligner {
                 ? 0
                 : Math.max(0, Math.min(block.endMs() - newMs, state.clockMs + mailbox.clockOffsetMs));
         if (mailbox.isMerging()
-                || (state.getFormatVersion() >= 5 && ClosedSenders.mayHaveTimer(mailbox, channel, startMs))) {
+                || (state.getFormatVersion() >= 5 && ClosedSenders.hasPossibleTimer(mailbox, channel, startMs))) {
             StageApplier.addPostponement(state, mailbox, channel, startMs, newMs);
             long totalMs = Math.max(newMs, channel.isLink() ? 0 : blockedMs);
             long fromMs =

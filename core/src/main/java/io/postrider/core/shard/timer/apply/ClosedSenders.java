@@ -17,7 +17,7 @@ public final class ClosedSenders {
     private ClosedSenders() {}
 
     /** Returns whether a timer that is pending at {@code timeMs}, here or downstream, may be that of another sender than {@code channel}'s. */
-    public static boolean mayHaveTimer(Mailbox mailbox, Channel channel, long timeMs) {
+    public static boolean hasPossibleTimer(Mailbox mailbox, Channel channel, long timeMs) {
         List<Channel> channels = mailbox.channels.asList();
         boolean hasClosedDevice = false;
         for (Channel other :

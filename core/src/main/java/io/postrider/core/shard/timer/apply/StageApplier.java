@@ -38,7 +38,7 @@ public final class StageApplier {
         /** It releases them at once. */
         RELEASING;
 
-        public boolean waits() {
+        public boolean isWaiting() {
             return this == PREFERABLY_LAST || this == LAST;
         }
     }

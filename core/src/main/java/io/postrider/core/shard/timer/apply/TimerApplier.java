@@ -4,6 +4,8 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.inbox.state.Event;
 import io.postrider.core.shard.inbox.state.EventTimes;
+import io.postrider.core.shard.inbox.state.Inbox;
+import io.postrider.core.shard.timer.state.LiveTimers;
 import io.postrider.core.shard.timer.state.SenderHash;
 import io.postrider.core.shard.timer.state.Timer;
 import io.postrider.core.shard.timer.state.TimerChange;
@@ -73,6 +75,31 @@ public final class TimerApplier {
             mailbox.downstreamTimeoutMs = command.timeoutMs();
             state.listener.onMailboxChanged(mailbox);
         }
+    }
+
+    /** Applies a change from the events between {@code firstOffset} and the cursor. A timer that they have only postponed stays in doubt. */
+    public static void commitChange(ShardState state, Group group, TimerChange change, long firstOffset) {
+        Timer previous = group.mailbox.readerOffsets.recoveryOffsets().isEmpty() || state.getFormatVersion() < 5
+                ? null
+                : group.findTimer(change.name());
+        applyChange(group, change);
+        Timer timer = previous == null || previous.doubtMs() == 0 ? null : group.findTimer(change.name());
+        if (previous != null
+                && timer != null
+                && timer.dueMs() - previous.dueMs() == sumPostponementsMs(group, previous, firstOffset)) {
+            group.putTimer(timer.withDoubt(previous.doubtMs()));
+        }
+    }
+
+    private static long sumPostponementsMs(Group group, Timer timer, long firstOffset) {
+        Inbox inbox = group.mailbox.inbox;
+        LiveTimers copy = new LiveTimers(List.of(timer));
+        for (long offset = Math.max(firstOffset, inbox.getFirstOffset()); offset < group.cursor; offset++) {
+            if (inbox.readEvent(offset).isPostponement()) {
+                Inbox.postponeTimers(inbox.readRecord(offset), 0, copy);
+            }
+        }
+        return copy.findDueMs(Long.MIN_VALUE) - timer.dueMs();
     }
 
     public static void applyChange(Group group, TimerChange change) {
