@@ -16,6 +16,7 @@ There are two kinds of blocked time.
 
 A wait is recorded where it is a fact, at the queue of replies, so it does not depend on why the reply is late. With a spool both kinds become items of the queue. An interruption of over 2 s, or a stop, also
 suspends the channel, so that no other sender waits for its end. Without a spool, each sender name is a producer of its own, and `Device` passes the overdue waits to the client.
+`InterruptionReporter` passes the interruptions, also to the next run's instance before its channel opens. The client counts a pause of the process itself, since it could promise before the agent's loop has noticed one.
 
 `AgentClock` is monotonic, and continues across restarts. Each run is an epoch with an offset to the cluster's wall clock, which the first answer of a node fixes and the delivery adds. So the messages
 of a run that started offline with a wrong clock get their true times, and the restart's interruption absorbs the difference. Later, a lag above 1 s is skipped as blocked time, and other errors shrink at 1%.

@@ -98,6 +98,29 @@ public final class Channel {
         return sender.queue.offerMessage(this, body, offset, length, sentAtMs);
     }
 
+    /**
+     * For a gateway: it has been unable to accept the device's messages for {@code elapsedMs}, which may precede this process. That time is
+     * blocked, and lasts until the next message or {@link #endInterruption}. The channel must have no unacknowledged message.
+     */
+    public void startInterruption(long elapsedMs) {
+        long sinceMs = sender.queue.readMonotonicMs() - elapsedMs;
+        sender.queue.runBeforeLaterMessages(() -> {
+            if (failure == null && !sender.isClosed()) {
+                openChannel().startInterruption(sinceMs);
+            }
+        });
+    }
+
+    /** Makes the last {@code elapsedMs} of an open interruption a silence, and ends it. */
+    public void endInterruption(long elapsedMs) {
+        long untilMs = sender.queue.readMonotonicMs() - elapsedMs;
+        sender.queue.runBeforeLaterMessages(() -> {
+            if (channel != null) {
+                channel.endInterruption(untilMs);
+            }
+        });
+    }
+
     boolean hasSuppliedTimes() {
         return suppliedTimeMs != SuppliedTimes.NONE;
     }

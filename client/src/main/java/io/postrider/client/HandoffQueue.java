@@ -143,6 +143,10 @@ final class HandoffQueue {
         }
     }
 
+    long readMonotonicMs() {
+        return loop.getMonotonicMs();
+    }
+
     DeviceWait startDeviceWait(Producer producer) {
         DeviceWait wait = new DeviceWait(this);
         long startMs = loop.getMonotonicMs();

@@ -278,6 +278,12 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
     public void abort() {
         disconnected = true;
         var _ = services.openSenders().closeSenders();
+        disconnect();
+    }
+
+    /** For a gateway whose devices continue: like {@link #abort}, but closes no sender, so that timers treat it as a lost client. */
+    public void disconnect() {
+        disconnected = true;
         CompletableFuture<Void> aborted = getRunner()
                 .runCall("abort", CallOptions.DEFAULT, _ -> getRunner().abortCalls());
         if (!services.isLoopThread().getAsBoolean()) {

@@ -167,6 +167,7 @@ public final class Sender {
     /** For a gateway: this sender stands for one device, and shares no blocked time with other senders of its thread. Call it before the first use of a channel. */
     public synchronized void representDevice() {
         deviceProducer = deviceProducer == null ? new Producer() : deviceProducer;
+        queue.runBeforeLaterMessages(queue.clock::representDevices);
     }
 
     /** For a gateway, after {@link #representDevice}: the device waits for the cluster from now on, which blocks all channels of this sender. */
@@ -303,6 +304,10 @@ public final class Sender {
                     reportFailures(call, closure, unflushed);
                 })
                 .whenComplete((_, failure) -> closure.endOutcome(failure));
+    }
+
+    boolean isClosed() {
+        return closed;
     }
 
     void checkOpen() {

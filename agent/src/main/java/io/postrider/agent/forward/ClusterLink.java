@@ -117,7 +117,7 @@ public final class ClusterLink implements AutoCloseable {
         caller.shutdownNow();
         client.cancel(false);
         if (hasConnected()) {
-            client.resultNow().abort();
+            client.resultNow().disconnect();
         }
     }
 }

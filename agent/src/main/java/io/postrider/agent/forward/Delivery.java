@@ -56,6 +56,10 @@ final class Delivery implements AcknowledgementListener {
         channel.setListener(this);
     }
 
+    Channel getChannel() {
+        return channel;
+    }
+
     /** Returns the time of the last message or promise. */
     long getLastSentTimeMs() {
         return lastSentTimeMs;

@@ -217,7 +217,7 @@ public final class Forwarder {
     }
 
     private void saveHeartbeat() {
-        if (givesReceipts && !channels.isEmpty()) {
+        if (!channels.isEmpty()) {
             clock.saveHeartbeat();
         }
     }

@@ -51,6 +51,7 @@ public final class SpooledChannel {
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private final Device device;
     private final BlockTracker blocks;
+    private final InterruptionReporter interruptions;
     private final long verificationDeadlineNs = System.nanoTime() + VERIFICATION_TIMEOUT_NS;
     private @Nullable Delivery delivery;
 
@@ -116,6 +117,7 @@ public final class SpooledChannel {
                 Math.max(state.lastTimeMs(), lastItemMs),
                 savedSinceMs,
                 savedPeriodMs);
+        interruptions = new InterruptionReporter(blocks);
         if (keepsMessages != state.keepsMessages()) {
             saveState();
         }
@@ -205,16 +207,18 @@ public final class SpooledChannel {
 
     /** Returns whether a stop has nothing more to tell the mailbox. */
     boolean isDrained() {
-        boolean needsSuspension = blocks.getSinceMs() != 0 && isBound && refusal == null && !isSuspended;
+        boolean needsSuspension =
+                forwarder.givesReceipts && blocks.getSinceMs() != 0 && isBound && refusal == null && !isSuspended;
         return getBacklog() == 0 && !(needsSuspension && forwarder.link.hasConnected());
     }
 
     /** Records an interval in which the agent could not accept the device's messages. */
     void recordInterruption(long sinceMs, long untilMs) {
-        if (!forwarder.givesReceipts) {
-            device.markDelayedChannel();
-        } else if (queue.getTailIndex() > 0) {
+        if (queue.getTailIndex() > 0) {
             blocks.recordInterruption(sinceMs, untilMs);
+            if (!forwarder.givesReceipts) {
+                interruptions.recordInterruption();
+            }
             saveInterruption();
         }
     }
@@ -248,8 +252,11 @@ public final class SpooledChannel {
 
     void sendItems() {
         isReady = false;
-        if (isDelayed && delivery != null && delivery.canSendItem(syncedIndex)) {
-            device.confirmClientWait();
+        if (!forwarder.givesReceipts && delivery != null && delivery.canSendItem(syncedIndex)) {
+            interruptions.prepareMessages(delivery.getChannel(), forwarder.readTimeMs());
+            if (isDelayed) {
+                device.confirmClientWait();
+            }
         }
         if (delivery != null && delivery.sendItems(syncedIndex)) {
             requestTurn();
@@ -291,7 +298,7 @@ public final class SpooledChannel {
         if (refusedBytes >= 0 && forwarder.spool.checkSpace(queue, refusedBytes) == null) {
             refusedBytes = -1;
         }
-        if (refusedBytes >= 0 || (refusal != null && forwarder.givesReceipts)) {
+        if (refusedBytes >= 0 || refusal != null) {
             recordInterruption(nowMs, nowMs);
         }
         blocks.expireInterruption(forwarder.clock::convertTime, nowMs);
@@ -307,7 +314,10 @@ public final class SpooledChannel {
         }
         boolean isExpired = nowMs - blocks.getLastTimeMs() > forwarder.getIdleTimeoutMs();
         if (!forwarder.givesReceipts || !isBound) {
-            if (isExpired || delivery == null) {
+            if (delivery != null) {
+                interruptions.updateChannel(delivery.getChannel(), nowMs);
+            }
+            if ((isExpired || delivery == null) && !needsIdleDelivery()) {
                 removeChannel();
             }
         } else if (delivery != null && blocks.getSinceMs() != 0) {
@@ -358,9 +368,7 @@ public final class SpooledChannel {
     private void recordRefusal() {
         long nowMs = forwarder.readTimeMs();
         recordPublication(nowMs);
-        if (forwarder.givesReceipts) {
-            recordInterruption(nowMs, nowMs);
-        }
+        recordInterruption(nowMs, nowMs);
     }
 
     /** The start and the end of an interruption are saved in the same frame as their items. */
@@ -411,22 +419,29 @@ public final class SpooledChannel {
                 || System.nanoTime() - verificationDeadlineNs >= 0;
     }
 
+    /** Returns whether the mailbox needs promises, or must learn of an interruption. */
+    private boolean needsIdleDelivery() {
+        return isBound && (forwarder.givesReceipts || blocks.getSinceMs() != 0);
+    }
+
     private void openIfNeeded(long nowMs) {
         boolean isIdle = getBacklog() == 0;
         if (delivery != null
                 || isOpening
                 || nowMs < nextOpenMs
                 || (forwarder.givesReceipts && !forwarder.clock.isAligned())
-                || (isIdle && !(forwarder.givesReceipts && isBound))) {
+                || (isIdle && !needsIdleDelivery())) {
             return;
         }
         isOpening = true;
         int digest = cursor.digest;
+        long interruptedMs = interruptions.measureUnreportedMs(nowMs);
         long sequence = wasMailboxDeleted ? 0 : cursor.sequence;
         CompletableFuture<Sender> opened = forwarder.senders.getSender(sender);
         forwarder.link.runCall(
-                _ -> opened.thenCompose(
-                        instance -> isIdle ? openIfUnchanged(instance, digest, sequence) : openChannel(instance)),
+                _ -> opened.thenCompose(instance -> isIdle
+                        ? openIfUnchanged(instance, digest, sequence, interruptedMs)
+                        : openChannel(instance, interruptedMs)),
                 this::startDelivery,
                 failure -> {
                     if (!opened.isCompletedExceptionally() && INSTANCE_ERRORS.contains(failure.code())) {
@@ -437,15 +452,19 @@ public final class SpooledChannel {
     }
 
     /** Promises alone must not fence another agent, to which the device has moved. A mailbox with fewer messages was restored, and awaits this one. */
-    private CompletableFuture<Opening> openIfUnchanged(Sender instance, int digest, long sequence) {
+    private CompletableFuture<Opening> openIfUnchanged(Sender instance, int digest, long sequence, long interruptedMs) {
         return instance.getSavedDigest(mailbox)
                 .thenCompose(saved ->
                         saved.digest() == digest || (saved.messageCount() > 0 && saved.messageCount() < sequence)
-                                ? openChannel(instance)
+                                ? openChannel(instance, interruptedMs)
                                 : CompletableFuture.completedFuture(new Opening(null, saved.messageCount(), 0)));
     }
 
-    private CompletableFuture<Opening> openChannel(Sender instance) {
+    /** The mailbox asks the new instance about its timers as soon as the channel is open, so the client must know of an interruption first. */
+    private CompletableFuture<Opening> openChannel(Sender instance, long interruptedMs) {
+        if (interruptedMs >= 0) {
+            instance.getChannel(mailbox).startInterruption(interruptedMs);
+        }
         return instance.openChannels(List.of(mailbox))
                 .thenCompose(_ -> instance.getLastSequence(mailbox)
                         .thenCombine(

@@ -66,6 +66,48 @@ class WatchdogTest extends AgentFixture {
         assertThat(readAlarms(connectDevice(4, "probe", true))).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"TERM", "KILL"})
+    void restartWithoutASpoolRaisesNoUnmarkedAlarm(String signal) throws Exception {
+        attachWatchdog(2000);
+        startAgent(NO_SPOOL);
+        publishReading(connectDevice(4, "probe", true));
+        sendSignal(signal);
+        agent.stopProcess();
+        agent.startProcess();
+        Thread.sleep(2500);
+        assertThat(readAlarms(connectDevice(4, "probe", true))).doesNotContain("null");
+    }
+
+    @Test
+    void deviceThatDoesNotReturnToAnAgentWithoutASpoolRaisesItsAlarm() throws Exception {
+        attachWatchdog(WATCHDOG_MS);
+        startAgent(NO_SPOOL);
+        publishReading(connectDevice(4, "probe", true));
+        restartAgent();
+        waitUntil(() -> !((List<?>) readBriefcase().get("alarms")).isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {SPOOL, NO_SPOOL})
+    void freezeRaisesNoUnmarkedAlarmAndHidesNoLaterSilence(String mode) throws Exception {
+        attachWatchdog(2000);
+        startAgent(mode);
+        RawClient device = connectDevice(4, "probe", true);
+        publishReading(device);
+        Thread.sleep(300);
+        sendSignal("STOP");
+        Thread.sleep(3000);
+        sendSignal("CONT");
+        Thread.sleep(300);
+        assertThat(readAlarms(device)).doesNotContain("null");
+        publishReading(device);
+        sendSignal("STOP");
+        Thread.sleep(1500);
+        sendSignal("CONT");
+        waitUntil(() -> ((List<?>) readBriefcase().get("alarms")).contains("null"));
+    }
+
     @Test
     void stoppedAgentDelaysNoOtherSender() throws Exception {
         attachWatchdog(WATCHDOG_MS);
@@ -183,6 +225,13 @@ class WatchdogTest extends AgentFixture {
         assertThat(readAlarms(device)).containsExactly("null");
         assertThat(((Number) readBriefcase().get("lastSentAtMs")).longValue())
                 .isBetween(startMs, System.currentTimeMillis());
+    }
+
+    private void sendSignal(String signal) throws Exception {
+        assertThat(new ProcessBuilder("kill", "-" + signal, Long.toString(agent.getPid()))
+                        .start()
+                        .waitFor())
+                .isZero();
     }
 
     private void fillBacklog() throws Exception {

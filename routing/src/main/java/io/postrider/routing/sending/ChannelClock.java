@@ -32,6 +32,9 @@ final class ChannelClock {
     /** {@link #lastSendMs} at the start of the latest wait for handlers that has blocked the channel. */
     private long awaitedSendMs = Long.MIN_VALUE;
 
+    /** Since when a gateway has been unable to accept the device's messages. */
+    private long interruptionStartMs = NOT_WAITING;
+
     private int handlerWaitCount;
     private boolean isUnacknowledged;
 
@@ -72,7 +75,12 @@ final class ChannelClock {
     /** Returns the blocked time since the previous message. {@code sendMs} is on the loop's clock. */
     long recordSend(Producer sender, long sendMs) {
         addProducerTime(0);
-        long resultMs = Math.min(blockedMs, Math.max(0, sendMs - lastSendMs));
+        endInterruption(sendMs);
+        long resultMs = producer == null
+                ? blockedMs
+                : Math.min(
+                        blockedMs + client.measureGatewayPausesMs(lastSendMs, sendMs),
+                        Math.max(0, sendMs - lastSendMs));
         if (resultMs > 0) {
             previousBlockEndMs = Math.min(sendMs, findConfirmedEndMs());
         }
@@ -94,6 +102,32 @@ final class ChannelClock {
             }
         }
         return resultMs;
+    }
+
+    /** Blocks the channel from {@code sinceMs}, which may precede this process, until its next message or {@link #endInterruption}. */
+    void startInterruption(long sinceMs) {
+        if (interruptionStartMs == NOT_WAITING) {
+            interruptionStartMs = producer == null ? sinceMs : Math.max(sinceMs, findConfirmedEndMs());
+            client.addBlockedChannels(1);
+        }
+    }
+
+    void endInterruption(long untilMs) {
+        if (interruptionStartMs != NOT_WAITING) {
+            blockedMs += measureInterruptionMs(untilMs);
+            confirmedUntilMs = Math.max(confirmedUntilMs, untilMs);
+            interruptionStartMs = NOT_WAITING;
+            client.addBlockedChannels(-1);
+        }
+    }
+
+    /** The gateway's pauses count separately once the channel has sent. */
+    private long measureInterruptionMs(long untilMs) {
+        return untilMs <= interruptionStartMs
+                ? 0
+                : untilMs
+                        - interruptionStartMs
+                        - (producer == null ? 0 : client.measureGatewayPausesMs(interruptionStartMs, untilMs));
     }
 
     /** Records that a call awaits the acknowledgement. */
@@ -174,10 +208,13 @@ final class ChannelClock {
     /** Returns the blocked time since the last message, including that of open waits. */
     long measureBlockedMs(long nowMs) {
         if (producer == null) {
-            return 0;
+            return blockedMs + measureInterruptionMs(nowMs);
         }
         client.countBlockedTime(producer, nowMs);
-        return blockedMs + Math.max(measureWaitMs(nowMs), producer.blockedMs - producerBaseMs + producer.pendingMs);
+        long waitedMs = Math.max(measureWaitMs(nowMs), producer.blockedMs - producerBaseMs + producer.pendingMs);
+        return blockedMs
+                + client.measureGatewayPausesMs(lastSendMs, nowMs)
+                + Math.max(waitedMs, measureInterruptionMs(nowMs));
     }
 
     long getPreviousBlockEndMs() {
@@ -186,12 +223,15 @@ final class ChannelClock {
 
     /** Returns when the result of {@link #measureBlockedMs}, which must precede this call, last grew. */
     long findBlockEndMs(long nowMs) {
-        return measureWaitMs(nowMs) > 0 ? nowMs : findConfirmedEndMs();
+        return interruptionStartMs != NOT_WAITING || measureWaitMs(nowMs) > 0 ? nowMs : findConfirmedEndMs();
     }
 
     private long findConfirmedEndMs() {
-        return Math.max(
-                Math.max(lastSendMs, confirmedUntilMs), producer == null ? Long.MIN_VALUE : producer.countedUntilMs);
+        return producer == null
+                ? confirmedUntilMs
+                : Math.max(
+                        Math.max(lastSendMs, confirmedUntilMs),
+                        Math.max(producer.countedUntilMs, client.getLastGatewayPauseEndMs()));
     }
 
     private long getWaitStartMs() {

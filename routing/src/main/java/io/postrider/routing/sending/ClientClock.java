@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientClock {
     private static final int MAX_PAUSE_COUNT = 64;
+    private static final int MIN_GATEWAY_PAUSE_MS = 1000;
 
     /** Passes the messages that the application has sent on other threads to their channels. */
     public Runnable messageCollector = () -> {};
@@ -48,6 +49,9 @@ public final class ClientClock {
     private long lastBlockMs = Long.MIN_VALUE / 2;
     private long lastCheckMs;
 
+    private long lastGatewayPauseEndMs = Long.MIN_VALUE;
+
+    private boolean isGateway;
     private long thresholdMs;
     private int waitingChannelCount;
     private int blockedChannelCount;
@@ -80,6 +84,36 @@ public final class ClientClock {
     /** Records that the application can wait for an acknowledgement outside a call. Any thread may call this. */
     public void assumeAcknowledgementWaits() {
         mayAwaitAcknowledgements = true;
+    }
+
+    /** Makes each long pause of this process blocked time, since its devices cannot send meanwhile. */
+    public void representDevices() {
+        isGateway = true;
+        requestChecks();
+    }
+
+    /** Returns for how long a gateway was paused between the two times. */
+    long measureGatewayPausesMs(long startMs, long endMs) {
+        if (isGateway) {
+            detectPause(endMs);
+        }
+        long pausedMs = 0;
+        for (int index = 0; lastGatewayPauseEndMs > startMs && index < pauses.size(); index++) {
+            Pause pause = pauses.get(index);
+            if (pause.endMs() - pause.startMs() >= MIN_GATEWAY_PAUSE_MS) {
+                pausedMs += Math.max(0, Math.min(endMs, pause.endMs()) - Math.max(startMs, pause.startMs()));
+            }
+        }
+        return pausedMs;
+    }
+
+    long getLastGatewayPauseEndMs() {
+        return lastGatewayPauseEndMs;
+    }
+
+    void addBlockedChannels(int count) {
+        blockedChannelCount += count;
+        recordBlock(loop.getMonotonicMs());
     }
 
     boolean mayAwaitAcknowledgements() {
@@ -231,6 +265,9 @@ public final class ClientClock {
 
     /** Records a promise up to {@code promiseMs}, and returns {@link ClientTime#lastBlockMs} for it. */
     long recordPromise(long promiseMs) {
+        if (isGateway) {
+            detectPause(loop.getMonotonicMs());
+        }
         lastPromiseMs = Math.max(lastPromiseMs, promiseMs - epochOffsetMs);
         return hasBlockedProducer || blockedChannelCount > 0
                 ? readTime(loop.getMonotonicMs()) + 1
@@ -257,6 +294,10 @@ public final class ClientClock {
     private void detectPause(long nowMs) {
         if (check.isRequested() && nowMs - lastCheckMs >= settings.checkIntervalMs() + settings.minBlockMs()) {
             pauses.add(new Pause(lastCheckMs, nowMs));
+            if (isGateway && nowMs - lastCheckMs >= MIN_GATEWAY_PAUSE_MS) {
+                lastGatewayPauseEndMs = nowMs;
+                recordBlock(nowMs);
+            }
             lastCheckMs = nowMs;
             if (pauses.size() > MAX_PAUSE_COUNT) {
                 pauses.removeFirst();
@@ -266,7 +307,7 @@ public final class ClientClock {
 
     private void checkWaits() {
         long nowMs = loop.getMonotonicMs();
-        if (waitingChannelCount + blockedChannelCount > 0 || !waitingProducers.isEmpty()) {
+        if (isGateway || waitingChannelCount + blockedChannelCount > 0 || !waitingProducers.isEmpty()) {
             check.request();
         }
         detectPause(nowMs);

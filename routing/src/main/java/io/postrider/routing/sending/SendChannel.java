@@ -405,6 +405,17 @@ public final class SendChannel extends MailboxTracker
         return acknowledgedSequence + buffer.getMessageCount();
     }
 
+    /** Counts the time from {@code sinceMs} on the loop's clock to the next message as blocked. */
+    public void startInterruption(long sinceMs) {
+        if (!closed) {
+            clock.startInterruption(sinceMs);
+        }
+    }
+
+    public void endInterruption(long untilMs) {
+        clock.endInterruption(untilMs);
+    }
+
     /** Records that a call awaits the acknowledgement of all buffered messages. */
     public void markAwaited() {
         clock.markAwaited();
@@ -472,6 +483,7 @@ public final class SendChannel extends MailboxTracker
         endAttempt();
         closed = true;
         clock.endAcknowledgementWait();
+        clock.endInterruption(context.loop.getMonotonicMs());
         blocks = null;
         failHandOvers(this::createHandOverFailure);
         buffer.clear();

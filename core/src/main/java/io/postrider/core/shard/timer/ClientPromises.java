@@ -249,9 +249,11 @@ final class ClientPromises {
         InputProgress progress = channel.progress;
         boolean hasAnswer = progress != null && progress.sequence == channel.getLastSequence();
         // The blocked time of a console must not cost each of its mailboxes an event.
+        // A restarted gateway reports the blocked time since the last message of its earlier instance.
         boolean mayHaveTimers = channel.isBound()
-                && mayHaveTimers(
-                        mailbox, nowMs + mailbox.clockOffsetMs - (channel.getLastStampMs() + channel.getOffsetMs()));
+                ? mayHaveTimers(
+                        mailbox, nowMs + mailbox.clockOffsetMs - (channel.getLastStampMs() + channel.getOffsetMs()))
+                : channel.getLastSequence() > 0;
         long blockedMs = progress != null && hasAnswer && mayHaveTimers
                 ? Math.max(0, channel.measureNewBlockMs(progress.blockedMs))
                 : 0;
