@@ -18,3 +18,6 @@ Each frontier that is 3 s behind names its slowest input, and relays pass that t
 **Cost.** While something waits, one command per second for each suspended channel, and one in each destination with several inputs. There, expirations have `'blockedClient'` for as long as the suspension lasts.
 
 **Still open.** An agent that crashes, or stops without reaching the cluster, is awaited as before, also by a mailbox that has only `retention`. Sorting the history at the replay instead was not tried.
+
+**The agent's side.** At SIGTERM it closes its listener, drains, and suspends each channel from the time of that close, all within 3 s. It also suspends a channel whose [interruption](../design/agent-time.md) has lasted 2 s, so that a full spool or
+a device that has yet to reconnect delays nobody. The test is the agent's `WatchdogTest.stoppedAgentDelaysNoOtherSender`.

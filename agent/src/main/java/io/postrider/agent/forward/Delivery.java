@@ -46,6 +46,9 @@ final class Delivery implements AcknowledgementListener {
     private boolean isSkipping;
     private boolean hasEnded;
 
+    /** Whether a damaged item follows the last time that was sent. Its time is unknown, so the gap around it is no silence. */
+    private boolean hasLostItem;
+
     Delivery(Forwarder forwarder, SpooledChannel owner, SpoolQueue queue, Cursor cursor, Sender sender) {
         this.forwarder = forwarder;
         this.owner = owner;
@@ -91,7 +94,14 @@ final class Delivery implements AcknowledgementListener {
             Item item = Item.decode(queue.readItem(cursor.index + sentCount));
             if (item.isLost()) {
                 if (isIdle()) {
+                    hasLostItem = forwarder.givesReceipts;
                     owner.skipLostItem();
+                }
+                return false;
+            }
+            if (hasLostItem) {
+                if (isIdle()) {
+                    promiseTime(item.timeMs(), Kind.BLOCKED, owner::onCursorAdvanced);
                 }
                 return false;
             }
@@ -113,10 +123,11 @@ final class Delivery implements AcknowledgementListener {
 
     /** The channel must be idle, and no later item may have an earlier time. */
     void promiseTime(long untilMs, Kind kind, Runnable onSaved) {
+        Kind sentKind = hasLostItem && kind == Kind.SILENT ? Kind.BLOCKED : kind;
         CompletableFuture<Void> promise;
         try {
             // It must be called here, because the client checks that the channel's times ascend.
-            promise = sender.promiseTime(owner.getMailbox(), advanceTime(untilMs), kind);
+            promise = sender.promiseTime(owner.getMailbox(), advanceTime(untilMs), sentKind);
         } catch (PostriderException exception) {
             promise = CompletableFuture.failedFuture(exception);
         }
@@ -125,6 +136,7 @@ final class Delivery implements AcknowledgementListener {
             isPromising = false;
             Failure failure = exception == null ? null : ClusterLink.describeFailure(exception);
             if (failure == null) {
+                hasLostItem = false;
                 if (!hasEnded) {
                     onSaved.run();
                 }

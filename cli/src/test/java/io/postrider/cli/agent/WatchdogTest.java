@@ -11,6 +11,11 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -50,6 +55,31 @@ class WatchdogTest extends AgentFixture {
         Thread.sleep(11_000);
         proxy.setBlocked(_ -> false);
         assertThat(readAlarms(device)).isEmpty();
+    }
+
+    @Test
+    void damagedReadingsAreNoSilence() throws Exception {
+        attachWatchdog(WATCHDOG_MS);
+        RawClient device;
+        try (var _ = startOutage()) {
+            startAgent(SPOOL);
+            device = connectDevice(4, "probe", true);
+            publishReading(device);
+            for (int elapsedMs = 0; elapsedMs < LONG_GAP_MS; elapsedMs += 500) {
+                device.publishText("lab/rig", 1, 1, "celsius=1");
+                Thread.sleep(500);
+            }
+            for (int count = 0; count < 20; count++) {
+                publishReading(device);
+            }
+            Path segment = directory.resolve("spool/0000000001.spool");
+            String content = Files.readString(segment, StandardCharsets.ISO_8859_1);
+            try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+                file.write(StandardCharsets.ISO_8859_1.encode(content.replace("celsius=1", "celsius=9")));
+            }
+        }
+        assertThat(readAlarms(device)).isEmpty();
+        assertThat(agent.readLog()).contains("lost a message of 'probe'");
     }
 
     @Test
