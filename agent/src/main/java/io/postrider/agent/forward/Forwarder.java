@@ -90,9 +90,7 @@ public final class Forwarder {
                         .max()
                         .orElse(0));
         lastTickMs = clock.readTimeMs();
-        if (clock.getLastHeartbeatMs() != 0) {
-            interruptChannels(clock.getLastHeartbeatMs(), lastTickMs);
-        }
+        interruptChannels(clock.getLastHeartbeatMs(), lastTickMs);
         channels.values().forEach(channel -> channel.saveProgress(lastTickMs));
         saveHeartbeat();
         if (givesReceipts) {
