@@ -3,6 +3,7 @@ package io.postrider.server.http;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.CallOptions;
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.MachineStatus;
 import io.postrider.protocol.cluster.NodeStatus;
@@ -167,8 +168,9 @@ final class StatusEndpoint {
                 .map(report -> new HottestHistory.ShardRates(report.shardId(), report.leaderId(), report.hottest()))
                 .toList();
         List<CompletableFuture<Hot>> descriptions = hottestHistory.rankMailboxes(shards, collectedAtNanos).stream()
-                .map(hot -> client.describeMailbox(hot.mailbox())
-                        .thenApply(info -> info.orElseThrow().description())
+                // A list has no params, which would need a reservation.
+                .map(hot -> client.listMailboxes(Selector.of(hot.mailbox()))
+                        .thenApply(infos -> infos.getFirst().description())
                         .thenApply(mailbox -> new Hot(
                                 hot.mailbox(),
                                 hot.messagesPerSecond(),
