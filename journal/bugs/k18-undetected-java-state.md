@@ -58,14 +58,14 @@ The expected failure is `JavaJarTest.privateStateInAnObjectOfAJarsLibraryFailsTh
 A tester (a model) gave two briefcase classes one inherited field, as a ring's index in one and an unwritten counter in the other. Once the worker knew the index, it skipped the check for both, and a move reset the counter.
 The known indexes are now kept for each briefcase class (`JavaReloadTest.indexOfOneBriefcaseClassIsStillCheckedInAnother`). One class that uses a field in both ways still passes; 0.5.0 refused it.
 
-## Refusals for new code
+## A failed attempt: refusals for new code
 
-`AccumulatorSearch` refuses a definition whose constant is a seeded random generator, a checksum, a digest or an iterator, or a library's object in which a called method adds to a field.
-A comparison of private fields after runs was rejected, because it takes a lazily cached hash for state (`JavaJarTest.accumulatorIsRefusedUnlessItIsTransientOrItsCodeIsAttached`).
+Commit 82e6321f searched the bytecode for a library's accumulators behind a constant, and required each nested field to be written. A flag in the definition exempted attached groups. A tester (a model) found three regressions on real processes, so it was reverted:
 
-For code that is attached in format 5, a nested field follows the rule of the briefcase's own fields: it must affect the output or be a ring's index (`nestedFieldThatTheCodecReadsButDoesNotWriteFailsTheCommit`).
+| Id | Regression | Cause |
+|---|---|---|
+| N466 | A template of 0.7.0 with a correct group refused new devices, or suspended their groups. | A template stores no flag, so its code counted as new. A `CRC32` that each run resets was refused. |
+| N468 | A constant Gson `JsonObject` or `RoaringBitmap` that runs only read was refused. | Calls were matched by name, and `LinkedTreeMap.get` reaches a `size++` behind a flag. Matching the owner fixes only the first. |
+| N469 | A table of 36,500 Joda dates was refused after 10 s, against 0.6 s. | The search was repeated for each object. |
 
-**Still open.** A library's field that is only overwritten, its private collections and its static fields look like caches (`lastValueInAnObjectOfAJarsLibraryIsRefusedOrFailsTheCommit`).
-A counter that is also a ring's index looks like an index (`counterThatIsAlsoTheIndexOfARingFailsTheCommit`). Both are expected failures.
-
-**Cost.** New code must store a stale nested field, as it must in the briefcase class, even if no run uses it. Jackson's `ObjectMapper`, Gson, and a distribution and a spline of Commons Math are accepted; its `SummaryStatistics` is refused.
+A comparison of private fields after runs had been rejected, because it takes a lazily cached hash for state. The rule for nested fields could return once a template records its format.

@@ -39,6 +39,5 @@ as does a stored moment after a format with an era (`N`), which rewrites the loc
 **Refusal was not built.** The additions are found during a run, so refusing them would suspend stored groups that hold a moment or a zod schema. Exempting those needs a marker
 in new code, which changes every hash, and keeps all of the rules above.
 
-**Refusal with a marker.** The marker is now in the definition (`hasStrictChecks`, format 5), so no hash changes. For new code, only the caches that moment and zod are known to fill, and lazy getters, are dropped.
-Any other addition makes a copy, or fails the run with its path. Groups that were attached earlier keep the rules above. Stored values of moment, zod 3 and zod 4 gave the same results as before.
-The cost is that a stored object of another package with a cache of patterns now fails its run. The mock of moment in `package-objects.js` therefore has moment's own names.
+**Refusal with a marker was built and reverted** (82e6321f). For new code it dropped only the caches that moment and zod are known to fill, and failed the run for any other addition. Its marker did not cover the templates of 0.7.0
+([N466](k18-undetected-java-state.md#a-failed-attempt-refusals-for-new-code)), so their new mailboxes would have been suspended. It is worth trying again once a template records its format.

@@ -26,14 +26,14 @@ const timeGroup = await compileGroup(
   ${formatHandler(`[b.time.parse('Mar')._locale === new Time()._locale, b.epoch === EPOCH && b.locale === EPOCH._locale]`)}`,
   {
     'epoch.js': `import { Time } from 'times'; export const EPOCH = new Time();`,
-    'node_modules/times/index.js': `class Locale { _ordinal = /th/; _longDateFormat = {}; _monthsParse = []; }
+    'node_modules/times/index.js': `class Locale { _ordinal = /th/; _formats = {}; _patterns = []; }
       const locale = new Locale();
       export class Time {
         _locale = locale;
         parse(text) {
-          this._locale._monthsParse.push((this._locale._monthsRegex = new RegExp(text)));
-          this._locale._longDateFormat[text] = text;
-          this._locale._longDateFormatCache = { text };
+          this._locale._patterns.push((this._locale._lastPattern = new RegExp(text)));
+          this._locale._formats[text] = text;
+          this._locale._lastFormats = { text };
           return this;
         }
       }`,
@@ -42,7 +42,7 @@ const timeGroup = await compileGroup(
 for (const length of [0, 5000]) {
   const mailbox = createTestMailbox('m', { groups: timeGroup, params: { length } });
   assertEqual([...readResult(mailbox), ...readResult(mailbox)], [true, true, true, true]);
-  assertEqual(mailbox.getBriefcase('g').epoch, { _locale: { _ordinal: '/th/', _longDateFormat: {}, _monthsParse: [] } });
+  assertEqual(mailbox.getBriefcase('g').epoch, { _locale: { _ordinal: '/th/', _formats: {}, _patterns: [] } });
 }
 
 // Like a schema of zod 3, the instance fills `_cached` at its first use.

@@ -5,18 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.protocol.model.GroupCode;
-import io.postrider.protocol.rpc.Failure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A jar with several classes, a library and resources gives the results of plain Java. */
@@ -72,47 +68,10 @@ class JavaJarTest {
         assertLibraryCounterFails("++Totals.COUNTER.count");
     }
 
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            new common.Library()          | nextId()       | the field 'lastId'
-            new common.Library()          | nextTicket()   | the field 'lastTicket'
-            new common.Library.Session()  | openRequest()  | the field 'lastId'
-            new Random(7)                 | nextInt()      | a seeded java.util.Random
-            new java.util.zip.CRC32()     | getValue()     | java.util.zip.CRC32
-            new Scanner("1 2")            | nextInt()      | java.util.Scanner
-            """)
-    void accumulatorIsRefusedUnlessItIsTransientOrItsCodeIsAttached(String value, String call, String expected)
-            throws IOException {
-        GroupDefinition definition = defineHolder("", value, call);
-        assertThat(Fixtures.prepare(definition)).contains("lab.Totals.HELD holds", expected);
-        CompletableFuture<Failure> refusalOfMove = new CompletableFuture<>();
-        Fixtures.LOOP.execute(() -> Fixtures.ENGINE.prepareAccepted(definition, refusalOfMove::complete));
-        assertThat(refusalOfMove.join()).isNull();
-        assertThat(Fixtures.prepare(defineHolder("transient", value, call))).isNull();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"new common.Library(), hashCode()", "new Random(), nextInt()"})
-    void objectWithACacheOrWithoutASeedIsAccepted(String value, String call) throws IOException {
-        assertThat(Fixtures.prepare(defineHolder("", value, call))).isNull();
-    }
-
     @Test
     @ExpectedToFail(value = "K18", withExceptions = AssertionError.class)
-    void lastValueInAnObjectOfAJarsLibraryIsRefusedOrFailsTheCommit() throws IOException {
-        GroupDefinition definition = defineHolder("", "new common.Library()", "swapValue(1)");
-        if (Fixtures.prepare(definition) == null) {
-            try (TestGroup group = new TestGroup(definition)) {
-                assertThat(group.handle(1)).isInstanceOf(TaskResult.Failed.class);
-            }
-        }
-    }
-
-    private GroupDefinition defineHolder(String modifier, String value, String call) throws IOException {
-        String type = value.substring("new ".length(), value.indexOf('('));
-        return defineJar(
-                "class Totals { static final %s %s HELD = %s; }".formatted(modifier, type, value),
-                "state.put(\"result\", Totals.HELD." + call + ");");
+    void privateStateInAnObjectOfAJarsLibraryFailsTheCommit() throws IOException {
+        assertLibraryCounterFails("Totals.COUNTER.nextId()");
     }
 
     private void assertLibraryCounterFails(String expression) throws IOException {
@@ -209,13 +168,6 @@ class JavaJarTest {
                     public int count;
                     private int lastId;
                     public int nextId() { return ++lastId; }
-                    private final java.util.concurrent.atomic.AtomicLong lastTicket = new java.util.concurrent.atomic.AtomicLong();
-                    public long nextTicket() { return lastTicket.incrementAndGet(); }
-                    public static class Session { private final Library ids = new Library(); public int openRequest() { return ids.nextId(); } }
-                    private int hash;
-                    public int hashCode() { if (hash == 0) hash = IDLE.hashCode(); return hash; }
-                    private int lastValue;
-                    public int swapValue(int value) { int previous = lastValue; lastValue = value; return previous; }
                     public void run() {}
                 }""");
         Path content = directory.resolve("content");

@@ -43,16 +43,20 @@ class SharedStateTest {
     }
 
     @Test
-    void changeByTheCodecFailsItsOwnCommit() {
-        GroupDefinition definition =
-                JavaReloadTest.defineGroup("""
+    void changeThatTheNextRunRevertsFailsToo() {
+        assertThat(runMessages(0, defineJavaGroup(1, ""), false, 100, 0)).isInstanceOf(TaskResult.Failed.class);
+    }
+
+    @Test
+    void changeByTheCodecCommitsAndReachesNoRun() {
+        GroupDefinition definition = JavaReloadTest.defineGroup("""
                 static final int[] COUNTS = {0};
                 public void writeBriefcase(Map<String, Object> state, ValueWriter writer) {
                     COUNTS[0] += state.size();
                     writer.writeValue(state);
-                }""", "if (message.getBody().equals(1)) state.put(\"key\", 1);");
-        assertThat(runMessages(0, definition, true, 1)).isInstanceOf(TaskResult.Failed.class);
-        assertThat(runMessages(1, definition, true, 0)).isInstanceOf(TaskResult.Committed.class);
+                }""", "state.put(\"count\", COUNTS[0]);");
+        assertThat(readBriefcase(runMessages(0, definition, true, 1))).isEqualTo(Map.of("count", 0));
+        assertThat(readBriefcase(runMessages(1, definition, true, 1))).isEqualTo(Map.of("count", 0));
     }
 
     @ParameterizedTest

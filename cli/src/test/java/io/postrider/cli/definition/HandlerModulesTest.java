@@ -125,6 +125,7 @@ class HandlerModulesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "N86", withExceptions = AssertionError.class)
     void addedPatternOfAPrivatelyHeldPackageInstanceIsStoredOrRefused(@TempDir Path directory) {
         scriptPassesItsAssertions("added-package-pattern", directory);
     }

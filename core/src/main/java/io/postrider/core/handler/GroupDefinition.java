@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param constantsTimeMs the time that the constants of JavaScript code read, or 0 if they must not read the clock
  * @param maxLagMs 0 unless the group has that option
- * @param hasStrictChecks false for code that was attached before format 5. A run of such code does not fail for state that it may
- *     only be using as a cache.
  */
 public record GroupDefinition(
         String name,
@@ -23,8 +21,7 @@ public record GroupDefinition(
         GroupSpec.ErrorPolicy onError,
         int timeoutMs,
         long constantsTimeMs,
-        @Field(7) int maxLagMs,
-        @Field(8) boolean hasStrictChecks) {
+        @Field(7) int maxLagMs) {
     public GroupDefinition(
             String name,
             String codeHash,
@@ -32,7 +29,7 @@ public record GroupDefinition(
             byte @Nullable [] params,
             GroupSpec.ErrorPolicy onError,
             int timeoutMs) {
-        this(name, codeHash, code, params, onError, timeoutMs, 0, 0, true);
+        this(name, codeHash, code, params, onError, timeoutMs, 0, 0);
     }
 
     public boolean hasSameContent(GroupDefinition other) {
@@ -50,17 +47,15 @@ public record GroupDefinition(
 
     /** Keeps {@link #codeHash}. */
     public GroupDefinition withCode(GroupCode newCode) {
-        return new GroupDefinition(
-                name, codeHash, newCode, params, onError, timeoutMs, constantsTimeMs, maxLagMs, hasStrictChecks);
+        return new GroupDefinition(name, codeHash, newCode, params, onError, timeoutMs, constantsTimeMs, maxLagMs);
     }
 
     public GroupDefinition withParams(byte @Nullable [] newParams) {
-        return new GroupDefinition(
-                name, codeHash, code, newParams, onError, timeoutMs, constantsTimeMs, maxLagMs, hasStrictChecks);
+        return new GroupDefinition(name, codeHash, code, newParams, onError, timeoutMs, constantsTimeMs, maxLagMs);
     }
 
     public GroupDefinition withConstantsTime(long timeMs) {
-        return new GroupDefinition(name, codeHash, code, params, onError, timeoutMs, timeMs, maxLagMs, hasStrictChecks);
+        return new GroupDefinition(name, codeHash, code, params, onError, timeoutMs, timeMs, maxLagMs);
     }
 
     public GroupSpec toSpec() {

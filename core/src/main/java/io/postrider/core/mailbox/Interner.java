@@ -2,7 +2,6 @@ package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
-import io.postrider.core.state.LogEntry;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.WeakHashMap;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +32,10 @@ public final class Interner {
     @SuppressWarnings("ArrayAsKeyOfSetOrMap")
     private final Map<byte[], ByteBuffer> digestsByParams = new WeakHashMap<>();
 
-    private final IntSupplier formatVersion;
     private Map<Object, WeakReference<Object>> current = new HashMap<>();
     private Map<Object, WeakReference<Object>> previous = new HashMap<>();
     private List<GroupSpec> lastSpecs = List.of();
     private @Nullable Limits lastLimits;
-    private int lastFormatVersion;
     private List<GroupDefinition> lastDefinitions = List.of();
     private WeakReference<String> lastControllerArgument = new WeakReference<>("");
     private WeakReference<String> lastController = lastControllerArgument;
@@ -51,8 +47,7 @@ public final class Interner {
             GroupSpec.ErrorPolicy onError,
             int timeoutMs,
             long constantsTimeMs,
-            int maxLagMs,
-            boolean hasStrictChecks) {}
+            int maxLagMs) {}
 
     private record CodeKey(GroupCode.Language language, String className, int handlerMask, ByteBuffer content) {}
 
@@ -60,23 +55,13 @@ public final class Interner {
 
     private record ComparisonKey(DefinitionKey first, DefinitionKey second, boolean comparesOrder) {}
 
-    public Interner() {
-        this(() -> LogEntry.FORMAT_VERSION);
-    }
-
-    /** {@code formatVersion} returns that of the log entry that is being applied. */
-    public Interner(IntSupplier formatVersion) {
-        this.formatVersion = formatVersion;
-    }
-
     /** Defines new groups. One log entry passes the same {@code specs} for thousands of mailboxes, so it must be immutable. */
     public List<GroupDefinition> defineAll(List<GroupSpec> specs, Limits limits) {
-        if (specs != lastSpecs || limits != lastLimits || formatVersion.getAsInt() != lastFormatVersion) {
+        if (specs != lastSpecs || limits != lastLimits) {
             lastDefinitions =
                     specs.stream().map(spec -> define(spec, null, limits)).toList();
             lastSpecs = specs;
             lastLimits = limits;
-            lastFormatVersion = formatVersion.getAsInt();
         }
         return lastDefinitions;
     }
@@ -94,10 +79,7 @@ public final class Interner {
                         spec.onError(), replaced == null ? GroupSpec.ErrorPolicy.SUSPEND : replaced.onError()),
                 spec.timeoutMs() == 0 ? defaultTimeoutMs : spec.timeoutMs(),
                 replaced != null && replaced.codeHash().equals(codeHash) ? replaced.constantsTimeMs() : 0,
-                spec.maxLagMs() == 0 && replaced != null ? replaced.maxLagMs() : spec.maxLagMs(),
-                (replaced != null && replaced.codeHash().equals(codeHash))
-                        ? replaced.hasStrictChecks()
-                        : formatVersion.getAsInt() >= 5));
+                spec.maxLagMs() == 0 && replaced != null ? replaced.maxLagMs() : spec.maxLagMs()));
     }
 
     public GroupDefinition internDefinition(GroupDefinition definition) {
@@ -200,8 +182,7 @@ public final class Interner {
                 definition.onError(),
                 definition.timeoutMs(),
                 definition.constantsTimeMs(),
-                definition.maxLagMs(),
-                definition.hasStrictChecks());
+                definition.maxLagMs());
     }
 
     private ParamsKey createParamsKey(byte[] params) {

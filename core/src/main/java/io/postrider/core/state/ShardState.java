@@ -48,7 +48,7 @@ public final class ShardState {
     public final int shardId;
     public final MessageStore store;
     public final HeapAccount heap;
-    public final Interner interner = new Interner(this::getFormatVersion);
+    public final Interner interner = new Interner();
     public final CodeTable codes = new CodeTable();
     public final Map<Long, Reservation> reservations = new LinkedHashMap<>();
     public final NavigableMap<Departure.Key, Departure> departures =

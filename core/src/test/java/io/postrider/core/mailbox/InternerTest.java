@@ -37,22 +37,6 @@ class InternerTest {
         assertThat(interner.define(spec, definition, Limits.DEFAULT)).isSameAs(definition);
     }
 
-    @Test
-    void codeOfAnEarlierFormatHasNoStrictChecksUntilItIsReplaced() {
-        GroupSpec spec = createSpec("limits", 1);
-        GroupDefinition attached = new Interner(() -> 4).define(spec, null, Limits.DEFAULT);
-        Interner interner = new Interner();
-
-        assertThat(attached.hasStrictChecks()).isFalse();
-        assertThat(interner.define(spec, attached, Limits.DEFAULT).hasStrictChecks())
-                .isFalse();
-        assertThat(interner.define(createSpec("limits", 2), attached, Limits.DEFAULT)
-                        .hasStrictChecks())
-                .isTrue();
-        assertThat(interner.define(spec, null, Limits.DEFAULT).hasStrictChecks())
-                .isTrue();
-    }
-
     private static GroupSpec createSpec(String name, int byteCount) {
         return new GroupSpec(
                 name, new GroupCode(GroupCode.Language.JAVASCRIPT, new byte[byteCount], "", 1), null, null, 0);

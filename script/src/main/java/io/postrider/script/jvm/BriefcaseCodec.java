@@ -17,7 +17,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -77,7 +76,8 @@ final class BriefcaseCodec {
     }
 
     /** Throws {@link IllegalArgumentException} if the group has state that the result would not restore. */
-    byte[] encode(Object briefcase, boolean isStrict) {
+    byte[] encode(Object briefcase) {
+        constants.checkUnchanged();
         BriefcaseWriter writer = writeBriefcase(briefcase);
         byte[] value = writer.toByteArray();
         try {
@@ -89,10 +89,12 @@ final class BriefcaseCodec {
         List<TypeHint> hints = writer.getHints();
         if (briefcase != null && !listFields(briefcase.getClass()).isEmpty()) {
             Supplier<Object> restore = () -> reader.readBriefcase(value, hints, handlers::readBriefcase);
-            checkFields(briefcase, restore.get(), List.of(), restore, isStrict);
+            checkFields(briefcase, restore.get(), List.of(), restore);
         }
-        // It comes last, because the group's codec can change a constant too.
-        constants.checkUnchanged();
+        if (!isDefault) {
+            // The group's codec is no run, and may use a constant as its buffer. No run must see that.
+            var _ = constants.discardIfChanged();
+        }
         return TypeHint.annotateValue(value, 0, hints);
     }
 
@@ -109,8 +111,7 @@ final class BriefcaseCodec {
     }
 
     /** {@code ownerPath} leads from the briefcase to {@code live} and {@code restored}. */
-    private void checkFields(
-            Object live, Object restored, List<Field> ownerPath, Supplier<Object> restore, boolean isStrict) {
+    private void checkFields(Object live, Object restored, List<Field> ownerPath, Supplier<Object> restore) {
         if (!live.getClass().isInstance(restored)) {
             return;
         }
@@ -118,7 +119,7 @@ final class BriefcaseCodec {
             Object expected = Constants.readField(field, live);
             Object actual = Constants.readField(field, restored);
             if (isLost(expected, actual)) {
-                checkLostField(live.getClass(), ownerPath, field, expected, restore, isStrict);
+                checkLostField(live.getClass(), ownerPath, field, expected, restore);
             } else if (expected != null
                     && actual != null
                     && ownerPath.size() < MAX_OWNER_DEPTH
@@ -126,27 +127,25 @@ final class BriefcaseCodec {
                     && constants.findPath(actual) == null) {
                 List<Field> path = new ArrayList<>(ownerPath);
                 path.add(field);
-                checkFields(expected, actual, path, restore, isStrict);
+                checkFields(expected, actual, path, restore);
             }
         }
     }
 
     /**
      * Refuses a field that comes back with another value and has no effect on what is written. A field that has one,
-     * such as the start index of a ring buffer, may be normalized. Unless {@code isStrict}, a nested field that is read may also be stale.
+     * such as the start index of a ring buffer, may be normalized. In a nested object, a field that is read may also be stale.
      */
     private void checkLostField(
             Class<?> ownerClass,
             List<Field> ownerPath,
             Field field,
             @Nullable Object expected,
-            Supplier<Object> restore,
-            boolean isStrict) {
-        boolean needsIndex = isStrict || ownerPath.isEmpty();
-        // Subclasses may use an inherited field differently, and a codec may write only one of two rings in order.
-        String fieldName = ownerPath + ownerClass.getName() + ":"
-                + field.getDeclaringClass().getName() + "." + field.getName();
-        if (needsIndex && loader.getIndexFieldNames().contains(fieldName)) {
+            Supplier<Object> restore) {
+        // Subclasses may use an inherited field differently.
+        String fieldName =
+                ownerClass.getName() + ":" + field.getDeclaringClass().getName() + "." + field.getName();
+        if (ownerPath.isEmpty() && loader.getIndexFieldNames().contains(fieldName)) {
             return;
         }
         Object probe = restore.get();
@@ -156,13 +155,13 @@ final class BriefcaseCodec {
             return;
         }
         if (!loader.getWrittenFields().hasField(field)
-                || (needsIndex && !isElementIndex(ownerPath, field, expected, restore))) {
+                || (ownerPath.isEmpty() && !isElementIndex(field, expected, restore))) {
             throw new IllegalArgumentException("writeBriefcase and readBriefcase lose the field '"
                     + field.getName() + "' of "
                     + field.getDeclaringClass().getName()
                     + "; store it, or declare a cache or buffer as transient");
         }
-        if (needsIndex) {
+        if (ownerPath.isEmpty()) {
             loader.getIndexFieldNames().add(fieldName);
         }
     }
@@ -180,13 +179,12 @@ final class BriefcaseCodec {
     }
 
     /** Returns whether {@code field} lacks an effect only because the elements that it selects are equal, or their count is 0. */
-    private boolean isElementIndex(
-            List<Field> ownerPath, Field field, @Nullable Object expected, Supplier<Object> restore) {
+    private boolean isElementIndex(Field field, @Nullable Object expected, Supplier<Object> restore) {
         if (!(expected instanceof Integer || expected instanceof Long)) {
             return false;
         }
         try {
-            return hasEffectOnSamples(ownerPath, field, expected, restore);
+            return hasEffectOnSamples(field, expected, restore);
         } finally {
             // The group's code has seen sample values, and its caches may keep what it derived from them.
             if (constants.hasUncheckedState() || loader.hasUncheckedState()) {
@@ -195,15 +193,14 @@ final class BriefcaseCodec {
         }
     }
 
-    private boolean hasEffectOnSamples(List<Field> ownerPath, Field field, Object expected, Supplier<Object> restore) {
+    private boolean hasEffectOnSamples(Field field, Object expected, Supplier<Object> restore) {
         // An object that two restored briefcases share belongs to a cache, and so may be part of live briefcases.
-        Set<Object> earlierObjects =
-                DistinctElements.collectObjects(findOwner(restore.get(), ownerPath), this::listFields);
+        Set<Object> earlierObjects = DistinctElements.collectObjects(restore.get(), this::listFields);
         Predicate<Object> isShared = object -> earlierObjects.contains(object) || constants.findPath(object) != null;
         UndoLog undoLog = new UndoLog();
         DistinctElements elements = new DistinctElements(isShared, undoLog, this::listFields, loader, false);
         DistinctElements control = new DistinctElements(isShared, undoLog, this::listFields, loader, true);
-        Object restored = findOwner(restore.get(), ownerPath);
+        Object restored = restore.get();
         List<ProbeChange> changes = new ArrayList<>(List.<ProbeChange>of(DistinctElements::varyContainers));
         for (Field container : elements.listContainers(restored)) {
             // One other element shows an index even if the codec cannot write it. A codec that skips nulls needs
@@ -226,15 +223,14 @@ final class BriefcaseCodec {
             for (Field count : counts) {
                 ProbeTest hasEffect = writer -> {
                     Object probe = restore.get();
-                    Object owner = findOwner(probe, ownerPath);
                     try (undoLog) {
                         if (!count.equals(field)) {
-                            undoLog.setField(owner, count, 1);
+                            undoLog.setField(probe, count, 1);
                         }
                         if (writer != null) {
-                            change.apply(writer, owner);
+                            change.apply(writer, probe);
                         }
-                        return affectsOutput(probe, ownerPath, field, expected);
+                        return affectsOutput(probe, List.of(), field, expected);
                     }
                 };
                 try {
@@ -253,19 +249,15 @@ final class BriefcaseCodec {
 
     private @Nullable Output writeWithField(Object probe, List<Field> ownerPath, Field field, @Nullable Object value) {
         try (UndoLog undoLog = new UndoLog()) {
-            undoLog.setField(findOwner(probe, ownerPath), field, value);
+            Object owner = probe;
+            for (Field step : ownerPath) {
+                owner = step.get(owner);
+            }
+            undoLog.setField(owner, field, value);
             return writeProbe(probe);
         } catch (IllegalAccessException | RuntimeException _) {
             return null;
         }
-    }
-
-    private static Object findOwner(Object briefcase, List<Field> ownerPath) {
-        Object owner = briefcase;
-        for (Field step : ownerPath) {
-            owner = Objects.requireNonNull(Constants.readField(step, owner));
-        }
-        return owner;
     }
 
     private Output writeProbe(Object probe) {

@@ -7,7 +7,6 @@ import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
 import java.time.temporal.Temporal;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Calendar;
 import java.util.Collection;
@@ -64,9 +63,6 @@ final class Constants {
     private final Map<String, Object> valuesByFieldPath = new LinkedHashMap<>();
     private final Queue<Object> unvisited = new ArrayDeque<>();
     private final ConstantSnapshots snapshots;
-
-    /** The objects whose private fields no snapshot covers. */
-    private final List<String> opaquePaths = new ArrayList<>();
 
     private boolean hasUncheckedState;
 
@@ -128,38 +124,28 @@ final class Constants {
         });
     }
 
-    /** Throws if an object accumulates state that {@link #checkUnchanged} cannot see. {@code other} is a second copy of the classes. */
-    void checkAccumulators(Constants other, AccumulatorSearch search) {
-        if (parent != null) {
-            parent.checkAccumulators(other, search);
-        }
-        for (String path : opaquePaths) {
-            String state;
-            try {
-                state = search.describeState(Objects.requireNonNull(objectsByPath.get(path)), other.findObject(path));
-            } catch (NoClassDefFoundError _) {
-                continue; // A field has a type of an optional dependency.
-            }
-            if (state != null) {
-                throw new IllegalArgumentException(path + " holds " + state + ", so a move would reset it;"
-                        + " keep state in the briefcase, or declare a cache or buffer as transient");
-            }
-        }
-    }
-
     /** Returns whether a field is transient, or has an object whose changes {@link #checkUnchanged} cannot see. */
     boolean hasUncheckedState() {
         return hasUncheckedState;
     }
 
-    /** Throws if a run has changed a constant. All groups of the code then get new classes. */
+    /** Throws if a run has changed a constant. */
     void checkUnchanged() {
-        String path = snapshots.findChangedPath();
+        String path = discardIfChanged();
         if (path != null) {
-            loader.invalidate();
             throw new IllegalArgumentException("a run has changed " + path
                     + "; keep state in the briefcase, or declare a cache or buffer as transient");
         }
+    }
+
+    /** Returns the path of a changed constant, or null. All groups of the code then get new classes. */
+    @Nullable
+    String discardIfChanged() {
+        String path = snapshots.findChangedPath();
+        if (path != null) {
+            loader.invalidate();
+        }
+        return path;
     }
 
     ConstantSnapshots getSnapshots() {
@@ -268,10 +254,7 @@ final class Constants {
                 if (object.getClass().isArray()) {
                     snapshots.watchPrimitives(path, object);
                 } else {
-                    if (mayHaveHiddenState(object)) {
-                        hasUncheckedState = true;
-                        opaquePaths.add(path);
-                    }
+                    hasUncheckedState |= mayHaveHiddenState(object);
                     watchPublicFields(path, object);
                 }
             }

@@ -124,11 +124,6 @@ final class HandlerClassLoader extends ClassLoader {
         return writtenFields;
     }
 
-    /** Must follow {@link #getStatics}. */
-    AccumulatorSearch createAccumulatorSearch() {
-        return new AccumulatorSearch(this, ownClasses);
-    }
-
     /** Returns a set that all loaders of this code share. */
     Set<String> getIndexFieldNames() {
         return jar.indexFieldNames;
@@ -138,7 +133,7 @@ final class HandlerClassLoader extends ClassLoader {
         return staticAccessByClass.computeIfAbsent(type, _ -> StaticAccess.isReachableFromConstructor(jar, type));
     }
 
-    ClassModel parseClass(String name) {
+    private ClassModel parseClass(String name) {
         return ClassFile.of().parse(Objects.requireNonNull(jar.findClassFile(name)));
     }
 

@@ -135,7 +135,7 @@ final class JavaGroup extends LiveGroup {
         }
         BriefcaseChange previous = getCommitted();
         RunMonitor monitor = beginTransfer();
-        byte[] stored = instance.codec().encode(briefcase, getDefinition().hasStrictChecks());
+        byte[] stored = instance.codec().encode(briefcase);
         monitor.endRun();
         knownBytes = -1;
         BriefcaseChange complete = commitComplete(stored);

@@ -83,7 +83,7 @@ public final class JavaRuntime implements LanguageRuntime {
 
     @Override
     public LiveGroup createGroup(String mailbox, GroupDefinition definition) {
-        return new JavaGroup(this, context, getInstance(definition, false), mailbox, definition);
+        return new JavaGroup(this, context, getInstance(definition, mailbox.isEmpty()), mailbox, definition);
     }
 
     @Override
@@ -91,15 +91,7 @@ public final class JavaRuntime implements LanguageRuntime {
         Instance instance = getInstance(definition, true);
         // The second copy must read another millisecond.
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
-        Constants copy = loadInstance(definition, new InitializationBudget(), true).constants;
-        instance.constants.checkEqualValues(copy);
-        if (instance.constants.hasUncheckedState()) {
-            // The search calls random generators.
-            instance.loader.invalidate();
-            beginTransfer(instance, 0);
-            instance.constants.checkAccumulators(copy, instance.loader.createAccumulatorSearch());
-            monitor.endRun();
-        }
+        instance.constants.checkEqualValues(loadInstance(definition, new InitializationBudget(), true).constants);
     }
 
     /** These errors can unwind any statement, so code that is correct in plain Java may have left a cache half built. */

@@ -71,8 +71,7 @@ final class RemoteControllers implements ControllerEvaluator {
                     GroupSpec.ErrorPolicy.SUSPEND,
                     timeoutMs.getAsInt(),
                     System.currentTimeMillis(),
-                    0,
-                    true);
+                    0);
         });
     }
 

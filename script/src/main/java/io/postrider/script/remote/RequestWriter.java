@@ -252,7 +252,6 @@ final class RequestWriter {
         commands.writeBytes(params);
         commands.writeVarInt(definition.timeoutMs());
         commands.writeDouble((double) definition.constantsTimeMs());
-        commands.writeBoolean(definition.hasStrictChecks());
         definitionBytes += DEFINITION_OVERHEAD_BYTES + params.length;
         definitionNumbers.put(definition, definitionNumbers.size());
         return definitionNumbers.size() - 1;

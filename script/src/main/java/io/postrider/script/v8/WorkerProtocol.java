@@ -61,7 +61,7 @@ public final class WorkerProtocol {
         LOCATION,
         /** Source text, whether it is a controller, and whether {@link LineTracer} applies. */
         CODE,
-        /** A code number, params, a timeout, the float64 time that constants read, and {@code hasStrictChecks}. */
+        /** A code number, params, a timeout, and the float64 time that constants read. */
         DEFINITION,
         FORGET_CODE,
         FORGET_DEFINITIONS,

@@ -4,13 +4,13 @@ import io.postrider.core.handler.GroupDefinition;
 
 /** One thread's runtime for Java handlers. */
 public interface LanguageRuntime {
-    /** Returns a group without a live briefcase. Throws {@link IllegalArgumentException} if the code is refused. */
+    /**
+     * Returns a group without a live briefcase. Throws {@link IllegalArgumentException} if the code is refused. {@code mailbox} is
+     * empty for the check of a definition, whose code must load within the timeout of a run.
+     */
     LiveGroup createGroup(String mailbox, GroupDefinition definition);
 
-    /**
-     * Checks new code, which must load within the timeout of a run. Throws {@link IllegalArgumentException} if its constants
-     * accumulate state, or differ from one initialization to the next.
-     */
+    /** Throws {@link IllegalArgumentException} if the constants of {@code definition} differ from one initialization to the next. */
     void checkInitializers(GroupDefinition definition);
 
     /** Discards the state that the last run may have left inconsistent when it threw {@code failure}. */

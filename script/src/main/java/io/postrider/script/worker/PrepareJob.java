@@ -20,10 +20,9 @@ public final class PrepareJob implements Job {
     @Override
     public void run(Workspace workspace) {
         try {
+            workspace.loadGroup(new WorkBatch.Load(load.slot(), "", load.definition(), null));
             if (batch.getTask(0).handler == Handler.ATTACH) {
                 workspace.checkInitializers(load.definition());
-            } else {
-                workspace.loadGroup(new WorkBatch.Load(load.slot(), "", load.definition(), null));
             }
         } catch (Throwable thrown) {
             workspace.unloadGroup(load.slot());

@@ -233,8 +233,7 @@ export class Definition {
   constants = null;
 
   /** @param {Code} code @param {Uint8Array} encodedParams @param {number} timeoutMs @param {number} constantsTimeMs */
-  constructor(code, encodedParams, timeoutMs, constantsTimeMs, hasStrictChecks = true) {
-    this.hasStrictChecks = hasStrictChecks;
+  constructor(code, encodedParams, timeoutMs, constantsTimeMs) {
     this.constantsTimeMs = constantsTimeMs;
     this.isFormat1 = constantsTimeMs !== 0 && !code.isController;
     this.code = code;
@@ -268,9 +267,7 @@ export class Definition {
   /** Like `findTableOfObject`, but omits a package object that the current run has changed. @param {object} object */
   findTableOfValue(object, isPrivate = false) {
     const table = this.findTableOfObject(object);
-    return table !== undefined &&
-      this.code.isEndingRun &&
-      this.code.packageSnapshot?.hasChangedPart(object, isPrivate, this.hasStrictChecks)
+    return table !== undefined && this.code.isEndingRun && this.code.packageSnapshot?.hasChangedPart(object, isPrivate)
       ? undefined
       : table;
   }

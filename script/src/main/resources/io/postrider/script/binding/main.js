@@ -77,9 +77,8 @@ function applyCommand(input) {
     slots[index]?.closeBriefcase();
     slots[index] = command === Command.LOAD ? readSlot(input) : null;
   } else if (command === Command.DEFINITION) {
-    const code = codes[input.readVarInt()];
     definitions.push(
-      new Definition(code, input.readBytes(), input.readVarInt(), input.readFloat(), input.readByte() !== 0),
+      new Definition(codes[input.readVarInt()], input.readBytes(), input.readVarInt(), input.readFloat()),
     );
   } else if (command === Command.CODE)
     codes.push(new Code(input.readString(), input.readByte() !== 0, input.readByte() !== 0));

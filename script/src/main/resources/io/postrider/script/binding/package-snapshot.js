@@ -45,10 +45,6 @@ const isCode = (value) => typeof value === 'function' || value instanceof RegExp
 /** The properties in which moment caches month names and formats. Strings under any other name are data. */
 const STRING_CACHE_NAME = /(cache|formats?|parse)$/i;
 
-/** The caches that moment and zod 3 are known to fill. Nothing tells another package's cache from its data. */
-const KNOWN_CACHE_NAME =
-  /^_((long|short|min|full)?([mM]onths|[wW]eekdays)Parse|(months|weekdays|eras)\w*Regex|longDateFormat(Cache)?)$/;
-
 /** @type {(value: unknown) => value is object} */
 const isRecord = (value) => isObject(value) && Object.getPrototypeOf(value) === Object.prototype;
 
@@ -72,13 +68,11 @@ const hasLazyMembers = (object) =>
     ({ enumerable, get }) => !enumerable || get !== undefined,
   );
 
-/** @typedef {(key: string, value: unknown) => boolean} EntryTest */
-
 /** The content that the mutable objects of a bundle have between runs. */
 export class PackageSnapshot {
   /** @type {Map<object, {all: object[], exposed: Set<object>}>} The mutable objects that are part of each constant. */
   mutablePartsByConstant = new Map();
-  /** @type {Map<object, {loaded: object, isCacheEntry: EntryTest, isKnownEntry: EntryTest}>} Filling these is not a change. */
+  /** @type {Map<object, {loaded: object, isCacheEntry: (key: string, value: unknown) => boolean}>} Filling these is not a change. */
   caches = new Map();
   /** @type {Map<object, object[]>} The caches in the `_` properties of each instance. */
   cacheMembers = new Map();
@@ -91,21 +85,12 @@ export class PackageSnapshot {
     this.lazyObjects = new Set(mutableObjects.filter(hasLazyMembers));
     for (const object of this.lazyObjects) {
       // No copy could hold such an object, so its lazy members must not count as a change.
-      const isInherited = (/** @type {string} */ key) => key in Object.getPrototypeOf(object);
-      this.addCache(
-        object,
-        (key, value) => typeof value === 'function' || isInherited(key),
-        (key) => '_zod' in object || isInherited(key),
-      );
+      this.addCache(object, (key, value) => typeof value === 'function' || key in Object.getPrototypeOf(object));
       for (const [, member] of listProperties(object)) {
         if (!isRecord(member) || !this.contents.has(member) || this.lazyObjects.has(member)) continue;
         // A lazy schema of zod 4 keeps the result of this function.
         if (typeof Object.getOwnPropertyDescriptor(member, 'getter')?.value !== 'function') continue;
-        this.addCache(
-          member,
-          (key) => key === '_cachedInner',
-          () => true,
-        );
+        this.addCache(member, (key) => key === '_cachedInner');
         this.permanentCaches.add(member);
       }
     }
@@ -115,7 +100,6 @@ export class PackageSnapshot {
       this.addCache(
         owner,
         (key, value) => key.startsWith('_') && (isCacheProperty(key, value) || (isSchema && key === '_cache')),
-        (key) => KNOWN_CACHE_NAME.test(key) || (isSchema && key === '_cache'),
       );
       /** @type {object[]} */
       const members = [];
@@ -124,13 +108,11 @@ export class PackageSnapshot {
         if (!key.startsWith('_') || !isObject(member) || !this.contents.has(member) || this.caches.has(member))
           continue;
         members.push(member);
-        const isKnownEntry = () => KNOWN_CACHE_NAME.test(key);
-        if (Array.isArray(member)) this.addCache(member, (_, value) => value instanceof RegExp, isKnownEntry);
+        if (Array.isArray(member)) this.addCache(member, (_, value) => value instanceof RegExp);
         else if (isRecord(member))
           this.addCache(
             member,
             (_, value) => isCode(value) || (typeof value === 'string' && STRING_CACHE_NAME.test(key)),
-            isKnownEntry,
           );
       }
       if (
@@ -141,13 +123,13 @@ export class PackageSnapshot {
     }
   }
 
-  /** With strict checks, an entry must satisfy both tests. @param {object} object @param {EntryTest} isCacheEntry @param {EntryTest} isKnownEntry */
-  addCache(object, isCacheEntry, isKnownEntry) {
-    this.caches.set(object, { loaded: copyShallowly(object), isCacheEntry, isKnownEntry });
+  /** @param {object} object @param {(key: string, value: unknown) => boolean} isCacheEntry */
+  addCache(object, isCacheEntry) {
+    this.caches.set(object, { loaded: copyShallowly(object), isCacheEntry });
   }
 
-  /** Returns `object`, or a copy without the cache entries that the run has added. @param {object} object @param {boolean} isStrict */
-  omitCacheEntries(object, isStrict) {
+  /** Returns `object`, or a copy without the cache entries that the run has added. @param {object} object */
+  omitCacheEntries(object) {
     const cache = this.caches.get(object);
     if (cache === undefined) return object;
     const copy = copyShallowly(object);
@@ -158,8 +140,7 @@ export class PackageSnapshot {
       if (descriptor.get !== undefined) Reflect.defineProperty(copy, key, descriptor);
     }
     for (const [key, value] of listProperties(object)) {
-      const isCacheEntry = cache.isCacheEntry(key, value) && (!isStrict || cache.isKnownEntry(key, value));
-      if (!Object.hasOwn(cache.loaded, key) && isCacheEntry) Reflect.deleteProperty(copy, key);
+      if (!Object.hasOwn(cache.loaded, key) && cache.isCacheEntry(key, value)) Reflect.deleteProperty(copy, key);
       else if (key === '_cached' && Reflect.get(cache.loaded, key) === null) copy[key] = null; // A schema of zod 3 fills it.
     }
     if (Array.isArray(cache.loaded))
@@ -167,11 +148,11 @@ export class PackageSnapshot {
     return copy;
   }
 
-  /** @param {Iterable<object>} objects @param {(object: object) => boolean} omitsCacheEntries @param {boolean} isStrict */
-  hasChangedObject(objects, omitsCacheEntries, isStrict) {
+  /** @param {Iterable<object>} objects @param {(object: object) => boolean} omitsCacheEntries */
+  hasChangedObject(objects = this.contents.keys(), omitsCacheEntries = () => false) {
     for (const object of objects) {
       const expected = this.contents.get(object) ?? [];
-      const actual = listContent(omitsCacheEntries(object) ? this.omitCacheEntries(object, isStrict) : object);
+      const actual = listContent(omitsCacheEntries(object) ? this.omitCacheEntries(object) : object);
       if (actual.length !== expected.length || actual.some((value, index) => !Object.is(value, expected[index])))
         return true;
     }
@@ -183,7 +164,7 @@ export class PackageSnapshot {
    * property leads to the instance, as `_locale` does in a moment.
    * @param {object} constant @param {boolean} isPrivate
    */
-  hasChangedPart(constant, isPrivate, isStrict = false) {
+  hasChangedPart(constant, isPrivate) {
     let parts = this.mutablePartsByConstant.get(constant);
     if (parts === undefined) {
       parts = { all: this.listParts(constant, true), exposed: new Set(this.listParts(constant, false)) };
@@ -195,7 +176,6 @@ export class PackageSnapshot {
     return this.hasChangedObject(
       all,
       (part) => isPrivate || !exposed.has(part) || this.lazyObjects.has(part) || this.permanentCaches.has(part),
-      isStrict,
     );
   }
 
