@@ -19,12 +19,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The files that may belong to a followed log, at about one moment. A listing can miss a file that is renamed meanwhile. */
 final class DirectoryScan {
     private static final int MAX_LINK_COUNT = 40;
+    private static final Pattern TRANSFER_NAME = Pattern.compile("\\.(.+)\\.\\p{Alnum}{6}");
 
     /** The followed path without links. */
     final Path target;
@@ -38,20 +41,35 @@ final class DirectoryScan {
     /** The modification time of each directory, from before its listing; null for a missing one. */
     final Map<Path, @Nullable FileTime> directoryTimes = new HashMap<>();
 
+    /** The hidden files to which rsync is writing rotated files of the log. */
+    final Map<Path, Long> transferSizes = new HashMap<>();
+
     private final Map<Path, Boolean> creationTimeSupport = new HashMap<>();
     private final Collection<Path> followedPaths;
     private final Path path;
     private final List<OtherLog> otherLogs = new ArrayList<>();
 
-    private record OtherLog(Path path, RotationNames names) {}
+    private record OtherLog(Path path, RotationNames names, RotationNames linkNames) {}
 
     /** {@code followedPaths} are those of all followers, whose files this scan omits. */
     DirectoryScan(Path path, Collection<Path> followedPaths, Collection<TrackedFile> trackedFiles) throws IOException {
         this.path = path;
         this.followedPaths = followedPaths;
         target = resolveLinks(path);
-        names = new RotationNames(getName(path), getName(target));
-        listOtherLogs();
+        RotationNames strictNames = new RotationNames(getName(path), getName(target), List.of());
+        listOtherLogs(strictNames);
+        RotationNames learnedNames = target.equals(path)
+                ? strictNames
+                : new RotationNames(
+                        getName(path),
+                        getName(target),
+                        trackedFiles.stream()
+                                .filter(file -> file.state() != TrackedFile.State.IGNORED)
+                                .map(file -> file.entry().getName())
+                                .toList());
+        names = otherLogs.stream().anyMatch(other -> learnedNames.isRotated(getName(other.path())))
+                ? strictNames
+                : learnedNames;
         live = readEntry(target);
         if (live == null && Files.exists(target) && !Files.isRegularFile(target)) {
             throw new IOException(path + " is not a regular file");
@@ -138,7 +156,15 @@ final class DirectoryScan {
     private void addEntries(Path directory, Predicate<String> filter) throws IOException {
         // It records the directory's time.
         var _ = readEntry(directory.resolve(getName(path)));
-        for (Path sibling : listDirectory(directory).stream()
+        List<Path> siblings = listDirectory(directory);
+        for (Path sibling : siblings) {
+            Matcher transfer = TRANSFER_NAME.matcher(getName(sibling));
+            if (transfer.matches() && names.mayBeCopy(RotationNames.removeCompressionSuffix(transfer.group(1)))) {
+                // Unlike Files.size, it does not throw if the transfer has ended.
+                transferSizes.put(sibling, sibling.toFile().length());
+            }
+        }
+        for (Path sibling : siblings.stream()
                 .filter(each -> filter.test(getName(each)))
                 .sorted()
                 .toList()) {
@@ -155,18 +181,22 @@ final class DirectoryScan {
     }
 
     /** Only a log whose own name looks like a generation of this one has rotated files that do too. */
-    private void listOtherLogs() throws IOException {
+    private void listOtherLogs(RotationNames ownNames) throws IOException {
         for (Path other : followedPaths) {
             Path resolved;
             try {
-                resolved = Files.isSymbolicLink(other) || names.isRelated(getName(other)) ? resolveLinks(other) : other;
+                resolved =
+                        Files.isSymbolicLink(other) || ownNames.isRelated(getName(other)) ? resolveLinks(other) : other;
             } catch (IOException _) {
                 // Its own follower reports that.
                 continue;
             }
-            if (!other.equals(path) && !resolved.equals(target) && names.isRelated(getName(resolved))) {
+            if (!other.equals(path) && !resolved.equals(target) && ownNames.isRelated(getName(resolved))) {
                 String name = getName(resolved);
-                otherLogs.add(new OtherLog(resolved, new RotationNames(name, name)));
+                otherLogs.add(new OtherLog(
+                        resolved,
+                        new RotationNames(name, name, List.of()),
+                        new RotationNames(getName(other), name, List.of())));
             }
         }
     }
@@ -176,6 +206,8 @@ final class DirectoryScan {
         return followedPaths.contains(file)
                 || otherLogs.stream()
                         .anyMatch(other -> file.equals(other.path())
+                                || (names.isOtherTarget(name)
+                                        && other.linkNames().isRotated(name))
                                 || (getParent(file).equals(getParent(other.path()))
                                         && getName(other.path()).length()
                                                 > getName(target).length()

@@ -22,7 +22,13 @@ final class FirstScan {
     record FormerPosition(String fileKey, Prefix sent, Prefix firstLine, Watermark watermark) {
         TrackedFile toTrackedFile(Path target) {
             FileEntry entry = new FileEntry(target.toString(), fileKey, 0, 0, 0);
-            return new TrackedFile(1, State.LIVE, entry, true, 0, new Position(sent, List.of(firstLine), Slice.EMPTY));
+            return new TrackedFile(
+                    1,
+                    State.LIVE,
+                    entry,
+                    true,
+                    0,
+                    new Position(sent, List.of(firstLine), Slice.EMPTY, ContentHash.UNKNOWN));
         }
     }
 
@@ -90,7 +96,7 @@ final class FirstScan {
         return null;
     }
 
-    private static Prefix readContent(OpenFiles files, FileEntry entry) throws IOException {
+    static Prefix readContent(OpenFiles files, FileEntry entry) throws IOException {
         try {
             return files.readPrefix(entry, entry.size());
         } catch (AccessDeniedException _) {

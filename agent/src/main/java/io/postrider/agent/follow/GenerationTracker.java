@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,11 @@ final class GenerationTracker {
     /** How long a truncation may take to follow its copy, if the follower has not watched both. */
     private static final long TRUNCATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
+    /** rsync replaces the files of one rotation in sequence. These bound the wait for a stalled transfer, and for the next one. */
+    private static final long TRANSFER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final long NEXT_TRANSFER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private final Path path;
     private final Collection<Path> followedPaths;
     private final PositionStore store;
@@ -42,6 +48,8 @@ final class GenerationTracker {
     private long directoryChangeNs;
     private long nextCheckNs;
     private @Nullable Long ambiguityStartNs;
+    private Map<Path, Long> transferSizes = Map.of();
+    private @Nullable Long transferChangeNs;
 
     GenerationTracker(
             Path path,
@@ -153,11 +161,15 @@ final class GenerationTracker {
         List<TrackedFile> records = isFirst
                 ? FirstScan.listFiles(next, files, store.getFormerPosition(), !next.target.equals(path))
                 : known;
-        Reconciler result = new Reconciler(next, files, heldKeys, !hasScanned);
+        Reconciler result = new Reconciler(next, files, heldKeys, !hasScanned, seen);
         result.reconcileFiles(records, isFirst ? records.size() + 1 : store.getNextId());
         DirectoryScan later = new DirectoryScan(path, followedPaths, known);
         if (!next.agreesWith(later) || (liveFile != null && !liveFile.startsWith(content))) {
             return null;
+        }
+        boolean hasChanged = !listRoles(store.listFiles()).equals(listRoles(result.records.values()));
+        if (detectTransfer(next.transferSizes.isEmpty() ? later : next, nowNs) && hasChanged && !isFirst) {
+            return true;
         }
         if (result.isAmbiguous) {
             ambiguityStartNs = Objects.requireNonNullElse(ambiguityStartNs, nowNs);
@@ -167,7 +179,6 @@ final class GenerationTracker {
         }
         reportShrinking(result, liveFile);
         result.reports.forEach(log::printLine);
-        boolean hasChanged = !listRoles(store.listFiles()).equals(listRoles(result.records.values()));
         store.replaceFiles(result.records, result.nextId);
         directoryChangeNs = previous != null && previous.directoryTimes.equals(next.directoryTimes)
                 ? directoryChangeNs
@@ -179,6 +190,17 @@ final class GenerationTracker {
         live = next.live;
         seen = content;
         return hasChanged;
+    }
+
+    /** Returns whether rsync is still writing rotated files, so that {@code listing} shows only a part of a rotation. */
+    private boolean detectTransfer(DirectoryScan listing, long nowNs) {
+        if (!listing.transferSizes.equals(transferSizes)) {
+            transferSizes = listing.transferSizes;
+            transferChangeNs = nowNs;
+        }
+        return transferChangeNs != null
+                && nowNs - transferChangeNs
+                        < (transferSizes.isEmpty() ? NEXT_TRANSFER_TIMEOUT_NS : TRANSFER_TIMEOUT_NS);
     }
 
     /** Omits the sizes, since a second writer can change that of a rotated file in every scan. */

@@ -93,7 +93,11 @@ final class LineBatch {
     }
 
     Position getPositionAfterRest() {
-        return new Position(fingerprinter.createPrefix(bytes.length - carryLength), start.marks(), Slice.EMPTY);
+        return new Position(
+                fingerprinter.createPrefix(bytes.length - carryLength),
+                start.marks(),
+                Slice.EMPTY,
+                computeHash(bytes.length));
     }
 
     Position getPositionAfter(int lineCount) {
@@ -120,7 +124,11 @@ final class LineBatch {
                             : fingerprinter.createPrefix((int) (lengths[index] - offset)));
         }
         Slice carry = carryLength == 0 ? start.carry() : Slice.EMPTY;
-        return new Position(fingerprinter.createPrefix(end - carryLength), kept, carry);
+        return new Position(fingerprinter.createPrefix(end - carryLength), kept, carry, computeHash(end));
+    }
+
+    private long computeHash(int endIndex) {
+        return ContentHash.addBytes(start.sentHash(), bytes, carryLength, endIndex);
     }
 
     /** Returns indexes before the last. A gap between them is at most as long as what follows it, which bounds a repeat by the loss. */

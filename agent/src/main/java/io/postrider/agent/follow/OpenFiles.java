@@ -36,6 +36,16 @@ final class OpenFiles {
         }
     }
 
+    long readHash(FileEntry entry, long length) throws IOException {
+        OpenFile held = findFile(entry);
+        if (held != null) {
+            return ContentHash.readHash(held, length);
+        }
+        try (OpenFile file = OpenFile.open(entry)) {
+            return ContentHash.readHash(file, length);
+        }
+    }
+
     boolean startsWith(FileEntry entry, Prefix prefix) throws IOException {
         OpenFile held = findFile(entry);
         if (held != null) {

@@ -38,9 +38,11 @@ final class Reconciler {
     private final OpenFiles files;
     private final Set<String> heldKeys;
     private final boolean isAfterStart;
+    private final Prefix seen;
     private final Map<String, FileEntry> unknownEntries;
     private final List<TrackedFile> orphans = new ArrayList<>();
     private final List<String> ownNames = new ArrayList<>();
+    private final List<String> copyNames = new ArrayList<>();
     private long firstNewId;
 
     /** A file that was truncated. The generations before it are copies too. */
@@ -49,8 +51,9 @@ final class Reconciler {
     /** How many new compressed files the files that have vanished can explain. */
     private int vanishedCount;
 
-    /** {@code heldKeys} are the files that have been open since the last scan. */
-    Reconciler(DirectoryScan scan, OpenFiles files, Set<String> heldKeys, boolean isAfterStart) {
+    /** {@code heldKeys} are the files that have been open since the last scan. {@code seen} is the live file's last known content. */
+    Reconciler(DirectoryScan scan, OpenFiles files, Set<String> heldKeys, boolean isAfterStart, Prefix seen) {
+        this.seen = seen;
         this.scan = scan;
         this.files = files;
         this.heldKeys = heldKeys;
@@ -72,6 +75,7 @@ final class Reconciler {
                 .filter(file -> file.state() != State.IGNORED
                         && scan.names.isRelated(file.entry().getName()))
                 .forEach(file -> learnName(file.entry()));
+        learnCopyNames(previous);
         for (TrackedFile orphan : orphans) {
             matchContent(orphan);
             addCopies(source -> source.id() == orphan.id() && !source.isNamed());
@@ -90,7 +94,9 @@ final class Reconciler {
             bindEntry(new TrackedFile(liveId, State.LIVE, scan.live, true, 0, Position.START), scan.live);
         }
         addCopies(source -> source.state() == State.LIVE);
+        addDecompressedFiles(previous);
         addGenerations(previous.stream().anyMatch(file -> file.state() == State.LIVE));
+        addUnverifiableFiles(previous);
         addCompressedFiles();
         nextId = Math.max(nextId, records.isEmpty() ? 0 : records.lastKey() + 1);
         records.replaceAll((_, file) ->
@@ -243,22 +249,33 @@ final class Reconciler {
                 }
             }
         }
-        // An open file without a name was matched when it lost that.
-        boolean isCopyExpected = (held == null || (orphan.isNamed() && content.length() > 0))
+        // A copy of an open file without a name can arrive late, but only beside an unchanged live file is it no later
+        // run.
+        boolean isLate = held != null && !orphan.isNamed();
+        boolean isCopyExpected = (held == null || (content.length() > 0 && (!isLate || hasSentLiveLines())))
                 && (orphan.state() == State.LIVE
                         || (orphan.state() != State.IGNORED
                                 && !isGeneration(orphan.entry().getName())));
         FileEntry copy = isCopyExpected ? findCopy(orphan, content, listCopyCandidates(orphan, content)) : null;
+        if (copy != null && sameFile == null && !hasContent(copy, orphan, held, content)) {
+            copy = null;
+        }
         // The open original is as good as an equal copy, and its writer may still append.
         if (copy != null && (held == null || copy.size() > content.length())) {
             moveToCopy(orphan, copy, sameFile);
             if (sameFile == null && held == null) {
                 reports.add(orphan.entry().path() + " was removed; continuing in " + copy.path() + " after the "
                         + content.length() + " bytes that both start with");
+            } else if (isLate) {
+                reports.add(
+                        copy.path() + " continues the former " + orphan.entry().path() + ", so its lines after byte "
+                                + content.length() + " are sent out of order");
             }
             return;
         }
-        if (sameFile != null ? resumeAtMark(orphan, sameFile) : copy == null && resumeInReplacement(orphan, content)) {
+        if (sameFile != null
+                ? resumeAtMark(orphan, sameFile)
+                : copy == null && resumeInReplacement(orphan, held, content)) {
             return;
         }
         truncatedEntry = sameFile != null && orphan.state() == State.LIVE ? sameFile : truncatedEntry;
@@ -329,8 +346,8 @@ final class Reconciler {
                         .filter(other -> other.length() < mark.length())
                         .toList();
                 bindEntry(
-                        orphan.withPosition(
-                                new Position(mark, marks, orphan.position().carry())),
+                        orphan.withPosition(new Position(
+                                mark, marks, orphan.position().carry(), files.readHash(entry, mark.length()))),
                         entry);
                 reports.add(
                         entry.path() + " has lost its end, as after a power loss; continuing at byte " + mark.length()
@@ -352,10 +369,32 @@ final class Reconciler {
                 && files.startsWith(live, content);
     }
 
+    /** Compares all bytes of {@code content}, which is that of {@code held} if the orphan is still open, and else its sent prefix. */
+    private boolean hasContent(FileEntry entry, TrackedFile orphan, @Nullable OpenFile held, Prefix content)
+            throws IOException {
+        long hash = orphan.position().sentHash();
+        if (held != null && (hash == ContentHash.UNKNOWN || !content.equals(orphan.getSent()))) {
+            hash = ContentHash.readHash(held, content.length());
+        }
+        return hash == ContentHash.UNKNOWN || hash == files.readHash(entry, content.length());
+    }
+
+    /** Returns whether the live file has kept its record and sent lines, so that a new rotated file cannot be a later generation. */
+    private boolean hasSentLiveLines() {
+        return records.values().stream()
+                .anyMatch(file -> file.state() == State.LIVE && file.getSent().length() > 0);
+    }
+
     /** rsync replaces a file with a longer one. An equal one with another time may be a new run, and is repeated. */
-    private boolean resumeInReplacement(TrackedFile orphan, Prefix content) throws IOException {
+    private boolean resumeInReplacement(TrackedFile orphan, @Nullable OpenFile held, Prefix content)
+            throws IOException {
         FileEntry live = scan.live;
         if (live == null || !isReplaced(orphan, content)) {
+            return false;
+        }
+        if (!hasContent(live, orphan, held, content)) {
+            reports.add(live.path()
+                    + " was replaced by a file that differs only in its middle, which is sent from its start");
             return false;
         }
         long modifiedAtNs = orphan.entry().modifiedAtNs();
@@ -408,6 +447,11 @@ final class Reconciler {
                 && !isGeneration(truncated.getName())) {
             entries.add(truncated);
         }
+        if (RotationNames.hasConflictingOrders(listUnknownGenerations(), findOlderName(firstNewId))) {
+            reports.add("the names and modification times of the rotated files of " + scan.target
+                    + " give different orders; sending "
+                    + entries.stream().map(FileEntry::getName).toList());
+        }
         boolean precedesTruncation = truncated != null;
         FileEntry live = scan.live;
         for (FileEntry entry : entries) {
@@ -423,9 +467,61 @@ final class Reconciler {
                     && !entry.equals(truncated)) {
                 reports.add(entry.path() + " is not sent, because its name may be that of another device's log");
                 state = State.IGNORED;
+            } else if (hasSentLiveLines()) {
+                reports.add(entry.path() + " has appeared after later lines were sent; its lines are sent out of order,"
+                        + " and repeated if it is an earlier file or a copy");
             }
             bindEntry(new TrackedFile(nextId++, state, entry, true, 0, Position.START), entry);
         }
+    }
+
+    /** A decompressor gives its complete output the name and the modification time of the compressed file. */
+    private void addDecompressedFiles(Collection<TrackedFile> previous) throws IOException {
+        for (FileEntry entry : listUnknownGenerations()) {
+            for (TrackedFile file : previous) {
+                TrackedFile matched = records.get(file.id());
+                FileEntry compressed = matched == null ? file.entry() : matched.entry();
+                if (!isCompressed(compressed)
+                        || !RotationNames.removeCompressionSuffix(compressed.path())
+                                .equals(entry.path())) {
+                    continue;
+                }
+                if (entry.modifiedAtNs() == compressed.modifiedAtNs()) {
+                    ignoreFile(entry, "it was decompressed from " + compressed.path());
+                    break;
+                }
+                if (matched != null) {
+                    reports.add(
+                            entry.path() + " is sent, which repeats its lines if it is a copy of " + compressed.path());
+                    isAmbiguous = true;
+                }
+            }
+        }
+    }
+
+    /** Reports the remaining files that may have lines of this log, but also those of another device. */
+    private void addUnverifiableFiles(Collection<TrackedFile> previous) throws IOException {
+        boolean hasSentPrefix = previous.stream()
+                .anyMatch(file -> file.state() == State.LIVE && file.getSent().length() > 0);
+        FileEntry live = scan.live;
+        for (FileEntry entry : List.copyOf(unknownEntries.values())) {
+            if (entry.size() == 0 || isCompressed(entry) || isTemporary(entry)) {
+                continue;
+            }
+            if (scan.names.isOtherTarget(entry.getName())) {
+                ignoreFile(entry, "its name may be that of another device's log");
+            } else if (!hasSentPrefix
+                    && scan.names.mayBeCopy(entry.getName())
+                    && (live == null || !files.startsWith(live, FirstScan.readContent(files, entry)))) {
+                ignoreFile(entry, "neither its name nor a sent line shows that it is a copy of " + scan.target);
+            }
+        }
+    }
+
+    private void ignoreFile(FileEntry entry, String reason) throws IOException {
+        Position end = Position.createAt(FirstScan.readContent(files, entry));
+        bindEntry(new TrackedFile(nextId++, State.IGNORED, entry, true, 0, end), entry);
+        reports.add(entry.path() + " is not sent, because " + reason);
     }
 
     /** Unless the follower has watched the source, that may have been truncated or created, and written again with the same lines. */
@@ -473,6 +569,35 @@ final class Reconciler {
                 .toList();
     }
 
+    /** Without a sent line, a shifted index or the unsent content shows that a name like {@code console.1.log} is of this log. */
+    private void learnCopyNames(Collection<TrackedFile> previous) throws IOException {
+        FileEntry live = scan.live;
+        for (TrackedFile file : previous) {
+            TrackedFile matched = records.get(file.id());
+            if (matched == null) {
+                continue;
+            }
+            String name = matched.entry().getName();
+            if (!name.equals(file.entry().getName())
+                    && matched.entry().key().equals(file.entry().key())
+                    && scan.names.mayBeCopy(name)
+                    && RotationNames.haveSameForm(name, file.entry().getName())) {
+                learnName(matched.entry());
+            }
+            if (file.state() == State.LIVE
+                    && matched.state() == State.LIVE
+                    && file.getSent().length() == 0
+                    && live != null
+                    && !files.startsWith(live, seen)) {
+                for (FileEntry entry : unknownEntries.values()) {
+                    if (scan.names.mayBeCopy(entry.getName()) && !isTemporary(entry) && files.startsWith(entry, seen)) {
+                        copyNames.add(entry.getName());
+                    }
+                }
+            }
+        }
+    }
+
     /** The other targets that a link could have may be those of other devices. */
     private void learnName(FileEntry entry) {
         if (!RotationNames.haveSameForm(entry.getName(), String.valueOf(scan.target.getFileName()))) {
@@ -483,7 +608,10 @@ final class Reconciler {
     /** Any other name than a usual one must differ only in its numbers from one that the log has had. */
     private boolean isGeneration(String name) {
         return scan.names.isRotated(name)
-                || ownNames.stream().anyMatch(own -> !own.equals(name) && RotationNames.haveSameForm(own, name));
+                || copyNames.contains(name)
+                || (!scan.names.isOtherTarget(name)
+                        && ownNames.stream()
+                                .anyMatch(own -> !own.equals(name) && RotationNames.haveSameForm(own, name)));
     }
 
     /** Returns the name of the last rotated generation before {@code id}. */

@@ -29,16 +29,18 @@ record TrackedFile(long id, State state, FileEntry entry, boolean isNamed, long 
     /**
      * @param marks earlier line ends, ascending, at which a file that has lost its end can continue
      * @param carry the start of the next line, from the previous generation
+     * @param sentHash the {@link ContentHash} of the sent bytes
      */
-    record Position(Prefix sent, List<Prefix> marks, Slice carry) {
+    record Position(Prefix sent, List<Prefix> marks, Slice carry, long sentHash) {
         static final Position START = createAt(Prefix.EMPTY);
 
         static Position createAt(Prefix sent) {
-            return new Position(sent, List.of(), Slice.EMPTY);
+            return new Position(
+                    sent, List.of(), Slice.EMPTY, sent.length() == 0 ? ContentHash.EMPTY : ContentHash.UNKNOWN);
         }
 
         Position withCarry(Slice newCarry) {
-            return new Position(sent, marks, newCarry);
+            return new Position(sent, marks, newCarry, sentHash);
         }
     }
 
