@@ -11,7 +11,7 @@ There are two kinds of blocked time.
 
 | Kind | Causes | Scope | End | Class |
 |---|---|---|---|---|
-| Wait | An owed CONNACK, PUBACK, PUBREC, PUBCOMP or SUBACK; a connection that is not read; time that the clock skips | All channels of the sender name | Exact | `ConnectionWaits`, `WaitTracker` |
+| Wait | An owed CONNACK, PUBACK, PUBREC, PUBCOMP or SUBACK; a connection or file that is not read; time that the clock skips | All channels of the sender name | Exact | `ConnectionWaits`, `FollowerWaits`, `WaitTracker` |
 | Interruption | Down, stopping, frozen, full, a refusing mailbox, refused connections | A channel | The next message, if it comes within the reconnect timeout plus the period | `BlockTracker` |
 
 A wait is recorded where it is a fact, at the queue of replies, so it does not depend on why the reply is late. With a spool both kinds become items of the queue. An interruption of over 2 s, or a stop, also

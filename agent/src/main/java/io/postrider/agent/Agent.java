@@ -6,6 +6,7 @@ import io.postrider.agent.follow.FileFollower;
 import io.postrider.agent.follow.FollowerThread;
 import io.postrider.agent.follow.PositionStore;
 import io.postrider.agent.forward.ClusterLink;
+import io.postrider.agent.forward.FollowerWaits;
 import io.postrider.agent.forward.Forwarder;
 import io.postrider.agent.forward.SpooledChannel;
 import io.postrider.agent.mqtt.MqttServer;
@@ -44,6 +45,7 @@ public final class Agent implements AutoCloseable {
     private static final long FIRST_CONNECTION_TIMEOUT_MS = 1500;
     private static final long DRAIN_TIMEOUT_MS = 3000;
     private static final long DRAIN_POLL_INTERVAL_MS = 50;
+    private static final long FOLLOWER_TICK_INTERVAL_MS = 100;
     private static final int DESCRIPTORS_PER_FOLLOWER = 4;
 
     /** Bounds the encoding of a string beyond its bytes. */
@@ -176,7 +178,10 @@ public final class Agent implements AutoCloseable {
         String sender = file.path().getFileName() + "@" + agentId;
         Arguments.checkName("sender", sender, link.getLimits());
         started.keepLastSequence(sender, file.mailbox());
+        FollowerWaits waits = new FollowerWaits(started, sender);
+        FileFollower[] follower = new FileFollower[1];
         PositionStore.LineSink sink = body -> {
+            waits.recordLine(follower[0].getEmptyPollNs());
             SpooledChannel channel = started.getChannel(sender, file.mailbox());
             Failure refusal = channel.checkMessage(body);
             if (refusal != null) {
@@ -185,7 +190,7 @@ public final class Agent implements AutoCloseable {
             channel.appendMessage(body, true);
             return null;
         };
-        return new FileFollower(
+        follower[0] = new FileFollower(
                 file.path(),
                 followedPaths,
                 new PositionStore(opened, file.path() + "\0" + file.mailbox(), thread, sink),
@@ -193,6 +198,8 @@ public final class Agent implements AutoCloseable {
                         Math.min(link.getLimits().maxMessageBytes() - STRING_HEADER_BYTES, options.spoolBytes() / 8),
                 System::nanoTime,
                 log);
+        loop.schedulePeriodically(FOLLOWER_TICK_INTERVAL_MS, () -> waits.runTick(follower[0].getEmptyPollNs()));
+        return follower[0];
     }
 
     /** The site only labels traffic, and may get its nodes later, so an unknown one must not keep devices from sending. */

@@ -20,9 +20,20 @@ public final class DeviceWait {
 
     /** Counts the time since the start, or since the sender's last message if that is later, as blocked. A repeat does nothing. */
     public void end() {
+        endWait(true);
+    }
+
+    /** Ends the wait without counting it. */
+    public void cancel() {
+        endWait(false);
+    }
+
+    private void endWait(boolean isConfirmed) {
         queue.runBeforeLaterMessages(() -> {
             if (wait != null) {
-                wait.confirm();
+                if (isConfirmed) {
+                    wait.confirm();
+                }
                 wait.end();
                 wait = null;
             }

@@ -50,6 +50,11 @@ public final class FileFollower implements AutoCloseable {
     private @Nullable String problem;
     private boolean hasReportedEncoding;
 
+    /** Whether the current poll has left lines unsent, because their order is not known yet. */
+    private boolean isHoldingLines;
+
+    private volatile long emptyPollNs;
+
     /** Since when a file has had its size, and has or has not been the live one. */
     private record Growth(long size, boolean isLive, long sinceNs) {}
 
@@ -78,6 +83,7 @@ public final class FileFollower implements AutoCloseable {
         this.maxLineBytes = maxLineBytes;
         this.clock = clock;
         this.log = log;
+        emptyPollNs = clock.getAsLong();
         tracker = new GenerationTracker(path, followedPaths, store, files, clock, log);
     }
 
@@ -92,8 +98,24 @@ public final class FileFollower implements AutoCloseable {
 
     /** Sends some new lines, and returns whether more may be waiting. */
     public boolean pollFile() {
+        long startNs = clock.getAsLong();
+        boolean hasProgressed = advanceFiles();
+        if (!hasProgressed && !isHoldingLines) {
+            emptyPollNs = startNs;
+        }
+        return hasProgressed;
+    }
+
+    /** Returns when the last poll began that found no line to send. Any thread may call this. */
+    public long getEmptyPollNs() {
+        return emptyPollNs;
+    }
+
+    private boolean advanceFiles() {
         try {
-            boolean hasProgressed = tracker.updateRecords() && advanceGenerations();
+            isHoldingLines = false;
+            isHoldingLines = !tracker.updateRecords();
+            boolean hasProgressed = !isHoldingLines && advanceGenerations();
             problem = hasProgressed ? null : problem;
             return hasProgressed;
         } catch (IOException exception) {
@@ -239,6 +261,7 @@ public final class FileFollower implements AutoCloseable {
             finishFile(file, List.of());
             return Step.PROGRESSED;
         }
+        isHoldingLines |= file.isPending() && isSuperseded;
         return file.isPending() ? Step.BLOCKED : Step.DRAINED;
     }
 

@@ -14,7 +14,6 @@ final class BlockTracker {
     private static final long MIN_RECONNECT_TIMEOUT_MS = TimeUnit.SECONDS.toMillis(10);
 
     private static final long MAX_RECONNECT_TIMEOUT_MS = TimeUnit.SECONDS.toMillis(130);
-    private static final long MAX_PERIOD_MS = TimeUnit.MINUTES.toMillis(10);
 
     private final WaitTracker waits;
     private final IntervalSink sink;
@@ -88,7 +87,7 @@ final class BlockTracker {
         if (sinceMs != 0 && !waits.isWaiting()) {
             long lengthMs = toClusterTime.applyAsLong(untilMs) - toClusterTime.applyAsLong(sinceMs);
             long timeoutMs = Math.clamp(2 * lengthMs, MIN_RECONNECT_TIMEOUT_MS, MAX_RECONNECT_TIMEOUT_MS)
-                    + Math.min(getPeriodMs(), MAX_PERIOD_MS) * 9 / 8;
+                    + getPeriodMs() * 9 / 8;
             if (nowMs > Math.max(untilMs, waits.getBlockEndMs()) + timeoutMs) {
                 endInterruption(untilMs);
             }

@@ -60,6 +60,15 @@ public final class Device {
         confirmClientWait();
     }
 
+    /** Ends a wait that has turned out to be a silence. */
+    void cancelWait() {
+        waits.cancelWait();
+        if (clientWait != null) {
+            clientWait.cancel();
+            clientWait = null;
+        }
+    }
+
     boolean isConnected() {
         return connectionCount > 0;
     }

@@ -1,5 +1,7 @@
 package io.postrider.agent.forward;
 
+import java.util.Arrays;
+
 /**
  * Measures for how long one device has waited for the agent. A wait counts up to each reply, and up to the next publication, since a
  * device may stop waiting after a timeout. A device that keeps its period beside an overdue reply has no such timeout, so only a reply
@@ -11,10 +13,16 @@ final class WaitTracker {
 
     private static final long MAX_JITTER_MS = 100;
 
-    private final PeriodEstimator period = new PeriodEstimator(0);
+    private static final int RECENT_GAP_COUNT = 8;
+
+    /** This many of the recent gaps may be pauses. */
+    private static final int PAUSE_COUNT = 2;
+
+    private final long[] recentGapsMs = new long[RECENT_GAP_COUNT];
+    private long gapCount;
     private int waitCount;
 
-    /** When the last reply was sent, or the waits began. */
+    /** When the waits began, the last reply was sent, or the device last gave up. */
     private long progressMs;
 
     /** The time before this is counted, or was not blocked. */
@@ -47,12 +55,16 @@ final class WaitTracker {
     void startWait(long nowMs) {
         if (waitCount++ == 0) {
             progressMs = nowMs;
-            startMs = nowMs;
+            startMs = Math.max(nowMs, blockEndMs);
         }
     }
 
     void endWait(long nowMs) {
         recordProgress(nowMs);
+        waitCount--;
+    }
+
+    void cancelWait() {
         waitCount--;
     }
 
@@ -67,14 +79,18 @@ final class WaitTracker {
     boolean recordPublication(long nowMs) {
         long gapMs = lastPublicationMs == 0 ? Long.MAX_VALUE : nowMs - lastPublicationMs;
         boolean isOverdue = isWaiting() && nowMs - progressMs > MIN_WAIT_MS;
-        isPipelining |= isOverdue && gapMs <= period.getPeriodMs() * 5 / 4 + MAX_JITTER_MS;
+        if (isOverdue && !isPipelining) {
+            isPipelining = gapMs <= findUsualGapMs() * 5 / 4 + MAX_JITTER_MS;
+            // The rest of a burst after a timeout shows nothing.
+            progressMs = isPipelining ? progressMs : nowMs;
+        }
         if (isPipelining) {
             startMs = nowMs;
         } else {
             countWait(nowMs);
         }
         if (!isOverdue && lastPublicationMs != 0) {
-            period.addGap(gapMs - (blockedMs - blockedAtPublicationMs), nowMs);
+            recentGapsMs[(int) (gapCount++ % RECENT_GAP_COUNT)] = gapMs - (blockedMs - blockedAtPublicationMs);
         }
         lastPublicationMs = nowMs;
         blockedAtPublicationMs = blockedMs;
@@ -86,6 +102,12 @@ final class WaitTracker {
         countWait(sinceMs);
         countInterval(Math.max(sinceMs, Math.max(blockEndMs, lastPublicationMs)), untilMs);
         startMs = Math.max(startMs, untilMs);
+    }
+
+    private long findUsualGapMs() {
+        long[] sortedMs = recentGapsMs.clone();
+        Arrays.sort(sortedMs);
+        return sortedMs[RECENT_GAP_COUNT - 1 - (int) Math.min(PAUSE_COUNT, gapCount / 2)];
     }
 
     private void countWait(long nowMs) {

@@ -44,6 +44,29 @@ class BlockTrackerTest {
     }
 
     @Test
+    void secondBurstShowsThePeriod() {
+        for (int count = 0; count < 2; count++) {
+            publishPeriodically(1, 30_000);
+            publishPeriodically(1, 20);
+        }
+        assertThat(blocks.getPeriodMs()).isEqualTo(30_000);
+    }
+
+    @Test
+    void timeoutsCountAfterPausesAndBetweenBursts() {
+        for (int count = 0; count < 2; count++) {
+            publishPeriodically(1, 8000);
+            publishPeriodically(3, 200);
+        }
+        waits.startWait(nowMs);
+        for (int count = 0; count < 3; count++) {
+            publishPeriodically(1, 4000);
+            publishPeriodically(1, 20);
+        }
+        assertThat(intervalLengths).containsExactly(4000L, 4000L, 4000L);
+    }
+
+    @Test
     void waitEndsWithItsReply() {
         publishPeriodically(3, 1000);
         waits.startWait(nowMs);

@@ -171,6 +171,21 @@ class WatchdogTest extends AgentFixture {
         assertThat(readAlarms(device)).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {SPOOL, NO_SPOOL})
+    void heldLinesOfALogAreNoSilence(String mode) throws Exception {
+        attachWatchdog(2000);
+        Path file = Files.writeString(directory.resolve("console.log"), "");
+        startAgent(mode, "--follow=console.log=rig");
+        Files.writeString(file, "first\nlogin: ", StandardOpenOption.APPEND);
+        Files.move(file, directory.resolve("console.log.1"));
+        Files.writeString(file, LAST_BODY + "\n");
+        waitUntil(() -> LAST_BODY.equals(readBriefcase().get("lastBody")));
+        assertThat((List<?>) readBriefcase().get("alarms")).isEmpty();
+        Files.writeString(file, "next\n", StandardOpenOption.APPEND);
+        waitUntil(() -> ((List<?>) readBriefcase().get("alarms")).contains("null"));
+    }
+
     @Test
     void timeoutOfAPublicationIsNoSilence() throws Exception {
         attachWatchdog(WATCHDOG_MS);
