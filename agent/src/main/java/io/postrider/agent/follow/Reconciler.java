@@ -25,6 +25,9 @@ final class Reconciler {
     /** A shorter common start is rather the banner of a new run than the rest of a file after a power loss. */
     private static final int MIN_SURVIVING_BYTES = 4096;
 
+    /** Bounds what a start reads of each log that has kept its identity. */
+    private static final int MAX_VERIFIED_BYTES = 1 << 20;
+
     /** The result, by id. */
     final TreeMap<Long, TrackedFile> records = new TreeMap<>();
 
@@ -96,7 +99,7 @@ final class Reconciler {
         addCopies(source -> source.state() == State.LIVE);
         addDecompressedFiles(previous);
         addGenerations(previous.stream().anyMatch(file -> file.state() == State.LIVE));
-        addUnverifiableFiles(previous);
+        addUnverifiableFiles();
         addCompressedFiles();
         nextId = Math.max(nextId, records.isEmpty() ? 0 : records.lastKey() + 1);
         records.replaceAll((_, file) ->
@@ -106,11 +109,20 @@ final class Reconciler {
     private void matchIdentity(TrackedFile file, Collection<TrackedFile> previous) throws IOException {
         FileEntry entry = findSameFile(file);
         boolean isUnchanged = entry != null && !file.isPending() && entry.hasSameSizeAndTime(file.entry());
-        if (entry == null || !(isUnchanged || files.startsWith(entry, file.getSent()))) {
+        if (entry == null || !(isUnchanged || files.startsWith(entry, file.getSent())) || isRewritten(file, entry)) {
             orphans.add(file);
         } else if (isUnchanged || !mayBeOtherContent(file, entry, previous)) {
             bindEntry(file, entry);
         }
+    }
+
+    /** Returns whether sent bytes of a small pending file have changed during a stop, even outside its fingerprint. */
+    private boolean isRewritten(TrackedFile file, FileEntry entry) throws IOException {
+        return isAfterStart
+                && file.isPending()
+                && file.getSent().length() <= MAX_VERIFIED_BYTES
+                && !entry.hasSameSizeAndTime(file.entry())
+                && !hasContent(entry, file, null, file.getSent());
     }
 
     /** A copy may have been incomplete, and a rotation may overwrite an empty rotated file. Both are judged again. */
@@ -340,6 +352,10 @@ final class Reconciler {
 
     /** After a power loss, a file lacks the lines that its writer had not synced, although they were sent. */
     private boolean resumeAtMark(TrackedFile orphan, FileEntry entry) throws IOException {
+        if (files.startsWith(entry, orphan.getSent())) {
+            // It has kept its end, so its middle has changed.
+            return false;
+        }
         for (Prefix mark : orphan.position().marks().reversed()) {
             if (isAfterStart && mark.length() >= MIN_SURVIVING_BYTES && files.startsWith(entry, mark)) {
                 List<Prefix> marks = orphan.position().marks().stream()
@@ -425,10 +441,9 @@ final class Reconciler {
     /** Records the new files that repeat the start of a source. */
     private void addCopies(Predicate<TrackedFile> filter) throws IOException {
         for (TrackedFile source : records.values().stream().filter(filter).toList()) {
-            boolean isReadable =
-                    scan.entriesByKey.containsKey(source.entry().key()) || files.findFile(source.entry()) != null;
-            for (FileEntry entry :
-                    isReadable && source.state() != State.IGNORED ? listUnknownGenerations() : List.<FileEntry>of()) {
+            for (FileEntry entry : isReadable(source) && source.state() != State.IGNORED
+                    ? listUnknownGenerations()
+                    : List.<FileEntry>of()) {
                 if (isPrefix(entry, getCurrentEntry(source)) && isCertainCopy(entry, source)) {
                     Position end = Position.createAt(files.readPrefix(entry, entry.size()));
                     bindEntry(new TrackedFile(nextId++, State.FINISHED, entry, true, source.id(), end), entry);
@@ -500,22 +515,33 @@ final class Reconciler {
     }
 
     /** Reports the remaining files that may have lines of this log, but also those of another device. */
-    private void addUnverifiableFiles(Collection<TrackedFile> previous) throws IOException {
-        boolean hasSentPrefix = previous.stream()
-                .anyMatch(file -> file.state() == State.LIVE && file.getSent().length() > 0);
-        FileEntry live = scan.live;
+    private void addUnverifiableFiles() throws IOException {
+        boolean hasSentLines = hasSentLiveLines();
         for (FileEntry entry : List.copyOf(unknownEntries.values())) {
             if (entry.size() == 0 || isCompressed(entry) || isTemporary(entry)) {
                 continue;
             }
             if (scan.names.isOtherTarget(entry.getName())) {
                 ignoreFile(entry, "its name may be that of another device's log");
-            } else if (!hasSentPrefix
-                    && scan.names.mayBeCopy(entry.getName())
-                    && (live == null || !files.startsWith(live, FirstScan.readContent(files, entry)))) {
+            } else if (!hasSentLines && scan.names.mayBeCopy(entry.getName()) && !isStartOfGeneration(entry)) {
                 ignoreFile(entry, "neither its name nor a sent line shows that it is a copy of " + scan.target);
             }
         }
+    }
+
+    /** Such a file has no lines of its own, and may yet have to replace its original. */
+    private boolean isStartOfGeneration(FileEntry entry) throws IOException {
+        Prefix content = FirstScan.readContent(files, entry);
+        for (TrackedFile file : records.values()) {
+            if (file.state() != State.IGNORED && isReadable(file) && files.startsWith(getCurrentEntry(file), content)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isReadable(TrackedFile file) {
+        return scan.entriesByKey.containsKey(file.entry().key()) || files.findFile(file.entry()) != null;
     }
 
     private void ignoreFile(FileEntry entry, String reason) throws IOException {

@@ -73,6 +73,49 @@ class SimilarFilesTest extends FollowerFixture {
     }
 
     @Test
+    void middleThatIsRewrittenDuringAStopIsSent() throws Exception {
+        List<String> expected = new ArrayList<>(
+                IntStream.range(0, 400).mapToObj("test %03d: PASS"::formatted).toList());
+        Files.write(file, expected);
+        expectLines(expected.toArray());
+        runDuringStop(
+                () -> Files.writeString(file, Files.readString(file).replace("200: PASS", "200: FAIL") + "end\n"));
+        expected.addAll(Files.readAllLines(file));
+        expectLines(expected.toArray());
+    }
+
+    @Test
+    void unverifiableCopyAfterAVerifiedOneIsReported() throws Exception {
+        appendText(file, "a\n");
+        expectLines("a");
+        runDuringStop(() -> {
+            copyAndTruncate("console.log-Mon");
+            appendText(file, "b\n");
+            copyAndTruncate("console.log-Tue");
+            appendText(file, "c\n");
+        });
+        pollFor(10_000);
+        assertThat(readLog()).containsOnlyOnce("console.log-Tue is not sent");
+    }
+
+    @Test
+    void copyOfATemporaryFileSuppliesItsRest() throws Exception {
+        appendText(file, "a\n");
+        expectLines("a");
+        sinkCapacity = 1;
+        appendText(file, "b\n");
+        Path temporary = Files.move(file, getPath("console.log.tmp"));
+        appendText(file, "");
+        pollFor(1000);
+        Files.copy(temporary, getPath("console.1.log"));
+        pollFor(2000);
+        runDuringStop(() -> Files.delete(temporary));
+        sinkCapacity = Integer.MAX_VALUE;
+        appendText(file, "c\n");
+        expectLines("a", "b", "c");
+    }
+
+    @Test
     void unsentLinesContinueInACopyWithAnInnerIndex() throws Exception {
         sinkCapacity = 0;
         appendText(file, "a\n");
