@@ -26,6 +26,8 @@ Records that remain are logged as gaps. Files that remain are new generations, i
 | A replacement with equal content and another time | Send it again, and log it. |
 | A longer replacement with the same start: `rsync`, or a new run | Continue, and log it. Repeating would send the whole log at each transfer. |
 | The same size and content with a new time: `touch`, or an equal run | Only log it. Network file systems update the time late, and each such update would repeat the whole log. |
+| A name that may be a copy or another device's log, and no sent line to compare | Skip it, and log it. Another device's lines give a wrong verdict that no log line repairs. |
+| A rotated file appears beside a live one with sent lines | Send it, and log it, unless it was decompressed or continues a replaced file. |
 
 ## What failed
 
@@ -36,11 +38,12 @@ wrong copy, or none. The rest were the order of the rules while `renamecopy` has
 | Rejected | Why |
 |---|---|
 | Reading compressed files | A new feature. Open descriptors cover a running agent, and a gap is logged. |
-| A hash of the whole content | A restart would read every rotated file. |
+| A hash of the whole content for every comparison | A restart would read every rotated file. `ContentHash` checks only a replacement, the copy of a removed file, and pending files up to 1 MiB at a start. |
 | inotify | It misses a stop and network file systems, so the scan is needed anyway. |
 
 ## Costs
 
 - A record of about 150 bytes per rotated file, and about 400 bytes of fingerprints with each batch of lines.
+- Each sent byte is hashed, and each replacement by `rsync` is read once more.
 - One more thread, and up to 16 descriptors per log while the spool is full.
 - The spool has version 2, which 0.7.0 refuses.
