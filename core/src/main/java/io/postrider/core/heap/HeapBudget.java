@@ -320,6 +320,10 @@ public final class HeapBudget {
         return maxHeapBytes / 256;
     }
 
+    public long getMaxMovingStageBytes() {
+        return maxHeapBytes / 16;
+    }
+
     private long getMaxMovingBytes() {
         return maxHeapBytes / 32;
     }

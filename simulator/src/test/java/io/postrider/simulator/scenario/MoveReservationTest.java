@@ -20,8 +20,8 @@ import org.junit.jupiter.api.Test;
 class MoveReservationTest {
     private static final int HEAP_BYTES = 1 << 20;
 
-    private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3).withHeapBytes(HEAP_BYTES));
-    private final SimulatedCluster cluster = scenario.cluster;
+    private Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3).withHeapBytes(HEAP_BYTES));
+    private SimulatedCluster cluster = scenario.cluster;
 
     @Test
     void stageThatDoesNotFitTwiceIsRefusedBeforeTheDeparture() {
@@ -33,6 +33,23 @@ class MoveReservationTest {
 
         scenario.sendMessages(camera, 1);
         assertThat(scenario.history.findMailbox("rig").state.epoch).isEqualTo(1);
+    }
+
+    @Test
+    void stageThatWouldTakeLongToCopyIsRefusedBeforeTheDeparture() {
+        scenario = new Scenario(1, Scenario.createSpec(3).withHeapBytes(HEAP_BYTES));
+        cluster = scenario.cluster;
+        SendStream camera = createStagingMailbox("rig", 0);
+        stageMessages(camera, 5);
+        scenario.moveMailbox("rig", scenario.getMachine(1));
+        stageMessages(camera, 5);
+
+        scenario.assertFailure(
+                scenario.startMove("rig", scenario.getMachine(2)),
+                ErrorCode.LIMIT_EXCEEDED,
+                "wait for a slower sender");
+
+        scenario.sendMessages(camera, 1);
     }
 
     @Test

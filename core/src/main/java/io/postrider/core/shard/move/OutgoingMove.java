@@ -54,6 +54,8 @@ public final class OutgoingMove {
     private static final long SATURATED_PRESSURE_NS = TimeUnit.MILLISECONDS.toNanos(40);
 
     private static final long MAX_EVACUATED_BYTES = 16 << 20;
+    /** A stage of this many chunks may move, however small the heap is. */
+    private static final int MIN_STAGE_CHUNK_COUNT = 128;
 
     public final Mailbox mailbox;
     final long moveId;
@@ -146,9 +148,15 @@ public final class OutgoingMove {
             steps.beginStep("catch-up");
             catchUpWait = CatchUpWait.start(leadership, mailbox, () -> {
                 steps.beginStep("queue");
-                driver.admission.enqueueMove(this);
+                enqueueMove();
             });
         } else {
+            enqueueMove();
+        }
+    }
+
+    private void enqueueMove() {
+        if (!abortIfStageIsTooLarge()) {
             driver.admission.enqueueMove(this);
         }
     }
@@ -240,6 +248,9 @@ public final class OutgoingMove {
         }
         if (drainTimer != null) {
             departIfDrained();
+            return;
+        }
+        if (abortIfStageIsTooLarge()) {
             return;
         }
         if (isHeapReleased) {
@@ -532,6 +543,24 @@ public final class OutgoingMove {
         } else {
             abortStalledMove();
         }
+    }
+
+    /**
+     * The stage is copied after the departure, and again from its start by each new leader. The garbage of a large one causes
+     * collections, and thus elections, more often than a slow machine can finish the copy.
+     */
+    private boolean abortIfStageIsTooLarge() {
+        long maxBytes = Math.max(
+                leadership.growth.budget.getMaxMovingStageBytes(),
+                (long) MIN_STAGE_CHUNK_COUNT * leadership.context.settings().chunkBytes());
+        boolean isTooLarge = mailbox.getStagedBytes() > maxBytes;
+        if (isTooLarge) {
+            abortMove(new Failure(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "mailbox '" + mailbox.name + "' has " + mailbox.getStagedBytes()
+                            + " bytes of messages that wait for a slower sender; a move can take " + maxBytes));
+        }
+        return isTooLarge;
     }
 
     void abortStalledMove() {
