@@ -178,6 +178,46 @@ class SinkTest {
     }
 
     @Test
+    void hangingLargeAndSmallPostsLeaveARequestForAHealthySink() {
+        cluster.getWebhooks().setBehavior(post -> {
+            boolean precedesLargeMessage =
+                    post.mailbox().startsWith("rig/large") && post.message().sequence() == 1;
+            return post.mailbox().equals(NAME) || precedesLargeMessage ? Outcome.ACCEPTED : Outcome.REQUEST_LOST;
+        });
+        for (int index = 0; index < 10; index++) {
+            scenario.createMailbox("rig/small" + index, scenario.getMachine(0));
+            scenario.openStream("rig/small" + index);
+            scenario.createMailbox("rig/large" + index, scenario.getMachine(0));
+            SendStream large = scenario.openStream("rig/large" + index);
+            large.sendMessage(100_000);
+            scenario.waitUntilAnswered(large);
+        }
+        cluster.await(createSink("rig/*", PAGER));
+        scenario.scheduler.runFor(65_000);
+        cluster.await(createSink(NAME, PAGER));
+        scenario.scheduler.runFor(500);
+        assertThat(posts).extracting(WebhookClient.Post::mailbox).contains(NAME);
+    }
+
+    @Test
+    void slowServerRegainsAllRequestsAfterAnOutage() {
+        cluster.getWebhooks().setBehavior(_ -> Outcome.REQUEST_LOST);
+        for (int index = 0; index < 32; index++) {
+            scenario.createMailbox("rig/" + index, scenario.getMachine(0));
+            scenario.sendMessages(scenario.openStream("rig/" + index), 20);
+        }
+        cluster.await(createSink("rig/*", PAGER));
+        scenario.scheduler.runFor(45_000);
+        cluster.getWebhooks().setBehavior(_ -> Outcome.ACCEPTED);
+        cluster.getWebhooks().setDelaySupplier(() -> 6000);
+        scenario.scheduler.runFor(120_000);
+        posts.clear();
+        scenario.scheduler.runFor(6500);
+        cluster.getWebhooks().setDelaySupplier(() -> 0);
+        assertThat(posts).hasSizeGreaterThanOrEqualTo(16);
+    }
+
+    @Test
     void deletionWaitsForASinkThatMakesProgress() {
         scenario.sendMessages(stream, 499);
         cluster.await(createSink(NAME, PAGER));

@@ -132,9 +132,7 @@ public final class SinkDriver {
     }
 
     private void startQueuedPosts(Origin origin, PostQueue queue, int maxOpenCount) {
-        while (!queue.waiting.isEmpty()
-                && queue.openCount < maxOpenCount
-                && origin.getOpenCount() < origin.window.getSize()) {
+        while (!queue.waiting.isEmpty() && queue.openCount < maxOpenCount && origin.hasFreeRequest(queue)) {
             int byteCount = queue.waiting.getFirst().selectMessage();
             Cancellable reservation =
                     leadership.growth.budget.postedMessages.tryReserve(origin.name, (long) POST_BYTES + byteCount);
@@ -178,6 +176,12 @@ public final class SinkDriver {
 
         int getOpenCount() {
             return small.openCount + large.openCount + repeated.openCount;
+        }
+
+        /** Large and repeated posts can fill a minimal window for as long as they hang, so one small post may exceed it. */
+        boolean hasFreeRequest(PostQueue queue) {
+            return getOpenCount()
+                    < (queue == small && small.openCount == 0 ? settings.maxPostCount() : window.getSize());
         }
 
         boolean hasWaitingPost() {
@@ -267,11 +271,10 @@ public final class SinkDriver {
                     reservation.cancel();
                     complete.accept(() -> {
                         release.run();
-                        boolean isSlow = leadership.getMonotonicMs() - startMs >= SLOW_POST_MS;
-                        hasTimedOut = isSlow && cause != null;
+                        hasTimedOut = cause != null && leadership.getMonotonicMs() - startMs >= SLOW_POST_MS;
                         if (hasTimedOut && origin.hasWaitingPost()) {
                             origin.window.shrink(startMs, leadership.getMonotonicMs());
-                        } else if (!isSlow && cause == null) {
+                        } else if (cause == null) {
                             origin.window.grow();
                         }
                         finishPost(offset, cause);
