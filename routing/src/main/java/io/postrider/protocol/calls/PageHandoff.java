@@ -16,12 +16,20 @@ final class PageHandoff<T> {
     /** The time in which another thread may read a page before a later poll takes it over. */
     private static final long RECEIPT_TIMEOUT_MS = 1000;
 
+    /** Bounds the effect of one access to a page that was abandoned long ago. */
+    private static final long MAX_EXTENSION_MS = 30_000;
+
     private final EventLoop loop;
     private final Consumer<List<T>> onRevoked;
     private final Runnable onReady;
     private @Nullable PageReceipt receipt;
     private List<T> messages = List.of();
+    private long deliveredAtMs;
     private long deadlineMs;
+
+    /** Positive while the application reads its pages late, as from a queue. It overrides {@link #deadlineMs}. */
+    private long minReceiptTimeoutMs;
+
     private @Nullable Cancellable timer;
     private boolean wasRevoked;
 
@@ -42,7 +50,7 @@ final class PageHandoff<T> {
         if (receipt == null) {
             return true;
         }
-        long remainingMs = deadlineMs - loop.getMonotonicMs();
+        long remainingMs = Math.max(deadlineMs, deliveredAtMs + minReceiptTimeoutMs) - loop.getMonotonicMs();
         if (remainingMs > 0 && !receipt.isDecided()) {
             if (timer == null) {
                 receipt.runWhenDecided(() -> loop.execute(onReady));
@@ -52,12 +60,25 @@ final class PageHandoff<T> {
             timer = loop.schedule(remainingMs, TimeUnit.MILLISECONDS, onReady);
             return false;
         }
+        if (!receipt.isDecided()) {
+            long startMs = deliveredAtMs;
+            receipt.runOnLateRead(() -> loop.execute(() -> extendReceiptTimeout(loop.getMonotonicMs() - startMs)));
+        }
         wasRevoked = receipt.revoke();
         if (wasRevoked) {
             onRevoked.accept(messages);
+        } else if (timer == null) {
+            // The application has read the page before its next poll.
+            minReceiptTimeoutMs = 0;
         }
         forgetLastPage();
         return true;
+    }
+
+    /** A revoked page that is read was not abandoned. With the same timeout, each of its successors would be revoked too. */
+    private void extendReceiptTimeout(long readDelayMs) {
+        minReceiptTimeoutMs = Math.clamp(
+                RECEIPT_TIMEOUT_MS + 2 * readDelayMs, minReceiptTimeoutMs, 2 * minReceiptTimeoutMs + MAX_EXTENSION_MS);
     }
 
     /** After a revocation the newest poll is next, because the application may have abandoned all older ones. */
@@ -73,7 +94,8 @@ final class PageHandoff<T> {
         }
         receipt = future.receipt;
         messages = page;
-        deadlineMs = loop.getMonotonicMs() + RECEIPT_TIMEOUT_MS;
+        deliveredAtMs = loop.getMonotonicMs();
+        deadlineMs = deliveredAtMs + RECEIPT_TIMEOUT_MS;
         return true;
     }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class PageReceipt {
     private final CompletableFuture<Boolean> isConfirmed = new CompletableFuture<>();
+    private final CompletableFuture<Void> lateRead = new CompletableFuture<>();
 
     /** Returns false if the page is revoked. */
     boolean confirm() {
@@ -28,6 +29,11 @@ final class PageReceipt {
 
     void runWhenDecided(Runnable action) {
         var _ = isConfirmed.thenRun(action);
+    }
+
+    /** Runs {@code action} at the first access to the page after its revocation. */
+    void runOnLateRead(Runnable action) {
+        var _ = lateRead.thenRun(action);
     }
 
     <T> List<T> createPage(List<T> messages) {
@@ -50,7 +56,11 @@ final class PageReceipt {
         }
 
         private List<T> getMessages() {
-            return (isDecided() ? isConfirmed.resultNow() : confirm()) ? messages : List.of();
+            if (isDecided() ? isConfirmed.resultNow() : confirm()) {
+                return messages;
+            }
+            lateRead.complete(null);
+            return List.of();
         }
 
         @Override

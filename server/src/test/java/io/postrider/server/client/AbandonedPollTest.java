@@ -124,6 +124,26 @@ class AbandonedPollTest extends ClientFixture {
                 .containsExactly(1);
     }
 
+    @Test
+    void pagesThatAreReadOnlyAfterTheNextPollStillDeliver() {
+        createMailbox(mailbox);
+        Subscription subscription = client.openSubscription(mailbox, "reader").join();
+        sendMessages(mailbox, 1);
+        CompletableFuture<List<Message>> queued = subscription.poll(60_000);
+        CompletableFuture.allOf(queued).join();
+
+        List<Object> bodies = new ArrayList<>();
+        for (int pollCount = 0; pollCount < 30 && bodies.isEmpty(); pollCount++) {
+            CompletableFuture<List<Message>> next = subscription.poll(100);
+            CompletableFuture.allOf(next).join();
+            bodies.addAll(decodeBodies(queued.join()));
+            queued = next;
+        }
+
+        assertThat(bodies).containsExactly(1);
+        assertThat(queued.join()).isEmpty();
+    }
+
     private static List<Object> decodeBodies(List<?> page) {
         return page.stream()
                 .map(item -> item instanceof LeasedMessage leased ? leased.message() : (Message) item)
