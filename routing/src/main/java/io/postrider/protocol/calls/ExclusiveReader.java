@@ -77,6 +77,9 @@ public final class ExclusiveReader extends ExclusiveSubscription {
     private volatile boolean isActive;
     private boolean isClosed;
 
+    /** Set from a poll that failed for silence until the next response, so that a retry fails too. */
+    private boolean isDisconnected;
+
     /** What the application has received under a lease. A new leader starts at the cursor, and repeats it. */
     private record Position(MailboxLocation location, long leaseId, long nextOffset) {}
 
@@ -112,7 +115,9 @@ public final class ExclusiveReader extends ExclusiveSubscription {
             });
             if (!isActive && !isClosed) {
                 isActive = true;
-                lastResponseMs = getNowMs();
+                if (!isDisconnected) {
+                    lastResponseMs = getNowMs();
+                }
                 shardPolls.values().forEach(ShardPoll::stop);
                 checkActivity();
             }
@@ -247,6 +252,11 @@ public final class ExclusiveReader extends ExclusiveSubscription {
         if (silenceMs
                 > (maxSilenceMs > 0 ? maxSilenceMs : Math.max(options.timeoutMs(), CallOptions.DEFAULT.timeoutMs()))) {
             call.abort(new Failure(ErrorCode.TIMEOUT, "no shard has responded for " + silenceMs + " ms"));
+            if (maxSilenceMs > 0 && polls.isEmpty()) {
+                // The HTTP client now changes its node, so this reader must take no leases after a reconnection.
+                isDisconnected = true;
+                stopPolling();
+            }
         } else {
             call.complete(List.of());
         }
@@ -455,6 +465,7 @@ public final class ExclusiveReader extends ExclusiveSubscription {
         private void recordResponse(Response response) {
             lastResponseMs = getNowMs();
             lastAnswerMs = lastResponseMs;
+            isDisconnected = false;
             if (response instanceof DataResponse.Leased leased) {
                 onStatus(leased);
             }

@@ -426,6 +426,24 @@ class ExclusiveSubscriptionTest {
         client.kill();
     }
 
+    @Test
+    void readerOfANodeIsInactiveBetweenAPollThatFailedForSilenceAndTheNext() {
+        SimulatedClient client = cluster.addClient(Role.OPERATOR);
+        ExclusiveReader reader = cluster.await(new HostingClient(client.router()).openReader());
+        cluster.await(reader.poll(10_000));
+        cluster.getNetwork().isolateHost(client.host());
+        scenario.assertFailure(reader.poll(9000), ErrorCode.TIMEOUT, "no shard has responded");
+        assertThat(reader.isActive()).isFalse();
+        scenario.assertFailure(reader.poll(1000), ErrorCode.TIMEOUT, "no shard has responded");
+        assertThat(reader.isActive()).isFalse();
+
+        cluster.getNetwork().healPartitions();
+        scenario.scheduler.runFor(5000);
+        cluster.await(reader.poll(5000));
+        assertThat(reader.isActive()).isTrue();
+        client.kill();
+    }
+
     private static final class HostingClient extends ClusterClient {
         HostingClient(Router router) {
             super(router);
