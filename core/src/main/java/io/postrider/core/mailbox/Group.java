@@ -172,6 +172,11 @@ public final class Group extends GroupExecution {
         return detachOffset != NEVER;
     }
 
+    /** Unlike {@link #isDetaching}, also counts a detach that takes its offset only after the replay. Formats before 5 have none. */
+    public boolean hasPendingDetach() {
+        return isDetaching() || !detachRequests.isEmpty();
+    }
+
     public long getDetachOffset() {
         return detachOffset;
     }

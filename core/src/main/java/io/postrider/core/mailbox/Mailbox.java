@@ -342,7 +342,7 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
         if (operation instanceof Operation.AttachGroups attach && !deleting) {
             for (GroupSpec spec : attach.groups()) {
                 Group group = findGroup(spec.name());
-                if (group != null && group.isDetaching() && group.error == null) {
+                if (group != null && group.hasPendingDetach() && group.error == null) {
                     return true;
                 }
             }

@@ -3,7 +3,10 @@ package io.postrider.simulator.check;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.ReleasedMessages;
 import io.postrider.core.state.Command;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.simulator.environment.Property;
@@ -16,7 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** A failed run leaves nothing of the detach that it cancels, cancels no other, and drops no migration. */
+/** A failed run leaves nothing of the detach that it cancels, cancels no other, and drops no migration. No attach overtakes a detach. */
 final class LifecycleChecker extends Checker {
     private final Set<GroupHistory> groupsWithDetachEffect = new HashSet<>();
     /** Listeners are called before each command, so the result of one is checked at the next. */
@@ -43,6 +46,27 @@ final class LifecycleChecker extends Checker {
                 && !detach.awaitResult()
                 && !detach.force()) {
             operations.items().forEach(item -> recordDetachEffect(item, detach.group()));
+        } else if (command instanceof Command.ApplyOperation(DataRequest.OperationGroup operations)
+                && operations.operation() instanceof Operation.AttachGroups attach) {
+            operations.items().forEach(item -> checkAttach(item, attach.groups()));
+        }
+    }
+
+    private void checkAttach(DataRequest.Item item, List<GroupSpec> specs) {
+        MailboxHistory mailbox = history.mailboxes.get(item.mailboxId());
+        if (mailbox == null || mailbox.state.requests.find(item.requestId()) != null) {
+            return;
+        }
+        for (GroupSpec spec : specs) {
+            Group existing = mailbox.state.findGroup(spec.name());
+            if (existing != null && !existing.detachRequests.isEmpty()) {
+                pendingChecks.add(() -> {
+                    OperationResult result = mailbox.state.requests.findResult(item.requestId());
+                    require(
+                            result == null || result instanceof Failure,
+                            () -> "an attach of " + spec.name() + " to " + mailbox + " completed before its detach");
+                });
+            }
         }
     }
 
@@ -67,6 +91,7 @@ final class LifecycleChecker extends Checker {
         boolean isDeferred = !state.detachRequests.isEmpty()
                 && !groupsWithDetachEffect.contains(group)
                 && state.isReplaying()
+                && state.getLatestDefinition().code().hasHandler(Handler.TIMER)
                 && state.error == null;
         require(
                 state.mailbox.deleting || isDeferred || state.isDetaching() == isDetachRequested,

@@ -2,6 +2,7 @@ package io.postrider.simulator.workload;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.calls.ClusterClient;
+import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.history.ReplayOptions;
 import io.postrider.protocol.model.ErrorCode;
@@ -13,12 +14,15 @@ import io.postrider.simulator.check.ReplayChecker;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SentMessage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 
 /** Attaches and replaces groups with replays and as shadows. {@link ReplayChecker} judges the runs. */
@@ -98,14 +102,39 @@ final class ReplayActions {
         GroupSpec spec =
                 groups.defineGroup(scheduler.drawElement(isTwin ? TWIN_NAMES : GroupFactory.NAMES), null, false);
         ReplayOptions options = drawStart(selector, isTwin);
+        List<GroupHistory> finishedGroups = streamDeliveringGroups(spec.name())
+                .filter(group -> group.removed || !group.state.isReplaying())
+                .toList();
         calls.trackCall(
                 "replaceGroup " + spec.name() + " " + options,
                 selector,
-                client.replaceGroup(Selector.of(selector), spec, options),
-                ErrorCode.GROUP_CONFLICT,
+                client.replaceGroup(Selector.of(selector), spec, options)
+                        .<Void>thenApply(_ -> null)
+                        .exceptionallyCompose(error -> isJustifiedConflict(error, spec.name(), finishedGroups)
+                                ? CompletableFuture.completedFuture(null)
+                                : CompletableFuture.failedFuture(error)),
                 ErrorCode.GROUP_NOT_FOUND,
                 ErrorCode.MISSED_MESSAGES,
                 ErrorCode.INVALID_ARGUMENT);
+    }
+
+    /** Returns whether {@code error} names a group whose replay with {@code deliversEffects} was unfinished during the call. */
+    private boolean isJustifiedConflict(Throwable error, String groupName, List<GroupHistory> finishedGroups) {
+        Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+        return cause instanceof PostriderException exception
+                && exception.getCode() == ErrorCode.GROUP_CONFLICT
+                && streamDeliveringGroups(groupName)
+                        .filter(group -> !finishedGroups.contains(group))
+                        .anyMatch(group -> String.valueOf(exception.getMessage())
+                                .contains("'" + group.mailbox.name + "' has yet to deliver the effects"));
+    }
+
+    private Stream<GroupHistory> streamDeliveringGroups(String groupName) {
+        return checked.history().mailboxes.values().stream()
+                .flatMap(mailbox -> mailbox.groups.values().stream())
+                .filter(group -> group.name.equals(groupName)
+                        && group.state.replay != null
+                        && group.state.replay.options.deliversEffects());
     }
 
     void listRecordedEffects(ClusterClient client, String selector) {

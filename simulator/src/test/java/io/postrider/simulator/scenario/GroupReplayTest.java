@@ -14,6 +14,7 @@ import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.ReplayDescription;
 import io.postrider.protocol.model.Target;
@@ -41,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replays through moves, faults, gaps and deletions. The checkers compare each twin with the live one, and judge every effect. */
 final class GroupReplayTest {
@@ -118,6 +120,59 @@ final class GroupReplayTest {
 
     @Test
     void replaySeesTheLocationsOfEventsThatMovedWithTheInbox() {
+        assertCarriedLocations(4, 30);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N491", withExceptions = AssertionError.class)
+    void replaySeesTheLocationsOfEventsThatMoved60TimesWithTheInbox() {
+        assertCarriedLocations(60, 1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N489", withExceptions = AssertionError.class)
+    void replacementOfASuspendedShadowSeesTheLocationsOfTheLiveRuns() {
+        startCluster(Retention.ofBytes(1L << 40));
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null
+                    && run.getInvocation().definition().name().equals("shadow")) {
+                run.throwError("bad code");
+            }
+        });
+        scenario.cluster.await(
+                scenario.operator.attachGroup(RIG, List.of(defineGroup("shadow", "version 1")), ReplayOptions.SHADOW));
+        for (int hop = 1; hop <= 2; hop++) {
+            scenario.sendMessages(stream, 5);
+            scenario.scheduler.runFor(3000);
+            scenario.moveMailbox(NAME, scenario.getMachine(hop));
+        }
+        scenario.cluster.getHandlers().setBehavior(_ -> {});
+
+        scenario.cluster.await(
+                scenario.operator.replaceGroup(RIG, defineGroup("shadow", "version 2"), ReplayOptions.FROM_START));
+        scenario.waitUntilHandled(NAME);
+
+        assertThat(listLocationIds(mailbox.getGroup("shadow")))
+                .isEqualTo(listLocationIds(mailbox.getGroup(ReplayChecker.TWIN)));
+    }
+
+    @Test
+    void arrivalsThatAreStoredForTheHistoryAreNoBacklog() {
+        scenario = new Scenario(1, Scenario.createSpec(3));
+        Target target = Target.ofMachine(scenario.getMachine(0).getName());
+        scenario.cluster.await(scenario.operator.createMailbox(
+                new MailboxSpec(NAME, target, List.of(), null, Retention.ofBytes(1L << 40))));
+        scenario.moveMailbox(NAME, scenario.getMachine(1));
+        scenario.moveMailbox(NAME, scenario.getMachine(2));
+        scenario.scheduler.runFor(1000);
+
+        assertThat(describeMailbox().backlog()).isZero();
+        assertThat(describeMailbox().oldestUnhandledAgeMs()).isZero();
+        scenario.sendMessages(scenario.openSender(null).getStream(NAME), 1);
+        assertThat(describeMailbox().backlog()).isOne();
+    }
+
+    private void assertCarriedLocations(int moveCount, int messagesPerMove) {
         startCluster(Retention.ofBytes(1L << 40));
         scenario.cluster.getHandlers().setBehavior(run -> {
             if (run.getInvocation().definition().name().equals("faulty")) {
@@ -125,8 +180,8 @@ final class GroupReplayTest {
             }
         });
         scenario.cluster.await(scenario.operator.attachGroup(RIG, List.of(defineGroup("faulty", "version 1"))));
-        for (int hop = 1; hop <= 4; hop++) {
-            scenario.sendMessages(stream, 30);
+        for (int hop = 1; hop <= moveCount; hop++) {
+            scenario.sendMessages(stream, messagesPerMove);
             scenario.assertFailure(scenario.operator.waitUntilHandled(RIG), ErrorCode.GROUP_SUSPENDED, "bad code");
             scenario.moveMailbox(NAME, scenario.getMachine(hop % 3));
         }
@@ -351,12 +406,13 @@ final class GroupReplayTest {
     }
 
     private ReplayDescription describeReplay() {
+        return describeMailbox().groups().getLast().replay();
+    }
+
+    private MailboxDescription describeMailbox() {
         return scenario.cluster
                 .await(scenario.operator.describeMailbox(NAME))
                 .orElseThrow()
-                .description()
-                .groups()
-                .getLast()
-                .replay();
+                .description();
     }
 }

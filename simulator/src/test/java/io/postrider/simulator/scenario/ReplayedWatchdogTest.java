@@ -65,6 +65,25 @@ final class ReplayedWatchdogTest {
     }
 
     @Test
+    void attachWaitsForADeferredDetachAndAddsANewGroup() {
+        recordDeadRig();
+        GroupHistory first = attachWatchdog();
+        var detach = scenario.operator.detachGroup(RIG, WATCHDOG, false);
+        scenario.cluster.waitUntil("the detach is logged", () -> !first.state.detachRequests.isEmpty());
+        assertThat(first.state.isDetaching()).isFalse();
+        var described = scenario.cluster.await(scenario.operator.describeMailbox(NAME));
+
+        GroupHistory second = attachWatchdog();
+
+        assertThat(first.removed).isTrue();
+        assertThat(described.orElseThrow().description().groups().getLast().state())
+                .isEqualTo("detaching");
+        scenario.cluster.await(detach);
+        assertRecordedAlarmCount(second, 1);
+        assertThat(second.removed).isFalse();
+    }
+
+    @Test
     void moveDuringTheReplayLeavesTheLastAlarmReplayed() {
         recordDeadRig();
         GroupHistory watchdog = attachWatchdog();

@@ -125,6 +125,22 @@ final class TakeoverTest {
         assertDeliveredCount(5);
     }
 
+    @Test
+    void replacementWithALaterStartTakesOverFromAGroupThatIsSuspendedInTheHistory() {
+        sendAndHandle(200);
+        await(scenario.operator.attachGroup(RIG, List.of(defineCheck(FAULTY, null)), ReplayOptions.FROM_START));
+        assertSuspended();
+        scenario.sendMessages(stream, 5);
+        long startOffset = mailbox.state.toReaderOffset(mailbox.state.inbox.getNextOffset() - 2);
+
+        await(scenario.operator.replaceGroup(
+                RIG, defineCheck("version 2", null), ReplayOptions.fromOffset(startOffset)));
+        sendAndHandle(1);
+
+        assertThat(mailbox.state.groups).hasSize(2).noneMatch(group -> group.isReplaying());
+        assertDeliveredCount(3);
+    }
+
     /** With two replacements, the first one fails at the inherited letter. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})

@@ -66,7 +66,7 @@ final class CreationVerifier {
         for (int index = 0; index < definitions.size(); index++) {
             GroupDefinition definition = definitions.get(index);
             Group group = mailbox.findGroup(definition.name());
-            if (group == null || group.isDetaching()) {
+            if (group == null || group.hasPendingDetach()) {
                 return "has no group '" + definition.name() + "'; use attachGroup";
             }
             if (!leadership.state.interner.areEquivalent(
@@ -77,7 +77,7 @@ final class CreationVerifier {
             }
         }
         for (Group group : mailbox.groups) {
-            if (!group.isDetaching()
+            if (!group.hasPendingDetach()
                     && creation.groups().stream().noneMatch(spec -> spec.name().equals(group.getName()))) {
                 return "also has the group '" + group.getName() + "'; use detachGroup";
             }

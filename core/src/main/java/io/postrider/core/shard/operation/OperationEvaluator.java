@@ -297,7 +297,7 @@ public final class OperationEvaluator {
                         .toList());
     }
 
-    /** A replacement that starts after the cursor of its suspended predecessor cannot take over. */
+    /** A replacement that starts after the cursor of its suspended predecessor cannot take over, unless that cursor is in the history. */
     private static boolean awaitsReplay(Group group) {
         if (group.error != null || !group.isReplaying()) {
             return false;
@@ -305,6 +305,7 @@ public final class OperationEvaluator {
         Group predecessor = group.mailbox.findGroup(Objects.requireNonNull(group.replay).predecessorId);
         return predecessor == null
                 || predecessor.error == null
+                || predecessor.isAtReleasedEvent()
                 || ReplayApplier.getDeliveryOffset(predecessor) >= group.cursor;
     }
 

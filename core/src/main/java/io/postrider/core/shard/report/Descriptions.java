@@ -44,12 +44,12 @@ public final class Descriptions {
                 .map(subscription -> new MailboxDescription.Subscription(
                         subscription.name(),
                         mailbox.readerOffsets.toReaderOffset(subscription.cursor()),
-                        nextOffset - subscription.cursor(),
+                        nextOffset - findBacklogStart(mailbox, subscription.cursor()),
                         subscription.webhook() == null
                                 ? null
                                 : subscription.webhook().getOrigin()))
                 .toList();
-        long backlog = nextOffset - mailbox.getStartOffset();
+        long backlog = nextOffset - findBacklogStart(mailbox, mailbox.getStartOffset());
         for (MailboxDescription.Group group : groups) {
             backlog = Math.max(backlog, group.backlog());
         }
@@ -90,8 +90,13 @@ public final class Descriptions {
         return Math.max(0, endOffset - group.executedOffset);
     }
 
+    /** Skips the events before the first message from {@code offset}, such as arrivals, because no reader can acknowledge them. */
+    private static long findBacklogStart(Mailbox mailbox, long offset) {
+        return offset < mailbox.inbox.getFirstOffset() ? offset : mailbox.inbox.findMessage(offset);
+    }
+
     private static long findOldestOffset(Mailbox mailbox) {
-        long offset = mailbox.getStartOffset();
+        long offset = findBacklogStart(mailbox, mailbox.getStartOffset());
         for (Group group : mailbox.groups) {
             offset = countBacklog(group) == 0 || group.isAtReleasedEvent()
                     ? offset
@@ -145,7 +150,7 @@ public final class Descriptions {
     public static MailboxDescription.Group describeGroup(Group group, long nowMs) {
         String state = group.error != null
                 ? "suspended"
-                : group.isDetaching() ? "detaching" : group.isReplaying() ? "replaying" : "active";
+                : group.hasPendingDetach() ? "detaching" : group.isReplaying() ? "replaying" : "active";
         Group latest = Objects.requireNonNullElse(group.mailbox.findSuccessor(group), group);
         byte[] params = group.definition.params();
         return new MailboxDescription.Group(

@@ -88,7 +88,7 @@ public final class GroupLifecycle implements LifecycleRules {
             Group existing = mailbox.findGroup(definition.name());
             if (existing == null) {
                 additions.add(definition);
-            } else if (existing.isDetaching()) {
+            } else if (existing.hasPendingDetach()) {
                 return Failures.describeSuspension(existing);
             } else if (!state.interner.areEquivalent(
                             Objects.requireNonNullElse(mailbox.findSuccessor(existing), existing)

@@ -65,7 +65,7 @@ public final class ReplayApplier {
     /** Starts to build the replacement of {@code group}, unless the same one is being built. */
     public OperationResult addSuccessor(Group group, GroupSpec spec, ReplayOptions requested) {
         Mailbox mailbox = group.mailbox;
-        if (group.isDetaching() || !group.detachRequests.isEmpty() || mailbox.deleting) {
+        if (group.hasPendingDetach() || mailbox.deleting) {
             return new Failure(
                     ErrorCode.GROUP_NOT_FOUND,
                     "group '" + group.getName() + "' of '" + mailbox.name + "' is being detached");
@@ -224,19 +224,16 @@ public final class ReplayApplier {
     /** Each run is delivered by one of the two groups, because the successor never passes the committed cursor of its predecessor. */
     private void advanceSuccessor(Group group, Replay replay) {
         Group predecessor = group.mailbox.findGroup(replay.predecessorId);
-        if (predecessor == null
-                || predecessor.isDetaching()
-                || !predecessor.detachRequests.isEmpty()
-                || group.mailbox.deleting) {
+        if (predecessor == null || predecessor.hasPendingDetach() || group.mailbox.deleting) {
             removeGroup(group);
             return;
         }
         long deliveryOffset = getDeliveryOffset(predecessor);
         boolean isAtLimit = group.briefcase != null && group.error == null && group.cursor >= replay.liveOffset;
         boolean isLevel = isAtLimit && group.cursor <= deliveryOffset;
-        // A suspended predecessor never leaves the history.
+        // A suspended predecessor never leaves the history, and so never reaches a successor with a later start.
         boolean takesOver = predecessor.isAtReleasedEvent()
-                ? isLevel || state.getFormatVersion() < 5
+                ? isLevel || (isAtLimit && predecessor.error != null) || state.getFormatVersion() < 5
                 : isLevel && !group.isAtReleasedEvent();
         if (takesOver || group.isAtReleasedEvent()) {
             replay.liveOffset = Math.max(Math.max(replay.liveOffset, group.cursor), deliveryOffset);
