@@ -10,4 +10,7 @@
 
 **Cost.** A cluster is unhealthy while a buffered device keeps a timer over 15 s overdue, also if that is its ordinary upload period. Its verdicts really are incomplete then. `BufferedDeviceTest` had required `healthy` for a timer that was a minute overdue, and now requires the opposite.
 
+**A regression (N488).** A tester (a model) followed the restore procedure, whose `status --wait` then timed out for a device that the next step restarts. A wait in a mailbox with supplied times now has its own kind of problem, which `--wait` ignores.
+The same tester found that the changed `BufferedDeviceTest` no longer tested waiting messages; it now requires each reason.
+
 **Test.** `HealthTest.timerThatAwaitsAnAbsentBufferedDeviceIsReported` and `stagedMessageIsReportedWhileNoGroupRuns`, which failed without the fix.

@@ -11,6 +11,8 @@
 **The same mistake in `drain`.** The catalog counts machines that are down, so the drain of a live machine began, irreversibly, and could not finish. The command now refuses it if fewer than three others respond.
 A machine that is down can still be drained, which takes no capacity away. The catalog also repeated its check at each poll, and so could refuse a drain that had begun; it now checks only the first.
 
+A tester (a model) then showed that a node with a cross-site shard needs three responding sites (N490; `CrossSiteMailboxTest.drainOfASitesLastRespondingMachineIsRefused`).
+
 **Limit.** Without a catalog the command's topology is the newest that a node has. It may lack a drain that only the lost site recorded, but the recovered catalog lacks that too.
 
 **Test.** `AbandonedSiteTest.refusalDoesNotRecoverTheCatalog` and `drainThatCannotFinishIsRefusedBeforeItBegins`, which failed without the fix.

@@ -119,10 +119,8 @@ public final class StatusCommand implements Callable<Integer> {
         if (status.countUpNodes() < nodeCount) {
             return status.countUpNodes() + " of " + nodeCount + " expected nodes are up";
         }
-        if (!status.isHealthy()) {
-            return status.reasons().getFirst();
-        }
-        return status.settled() ? null : "replicas or leaders are still being relocated";
+        return status.findClusterReason()
+                .orElse(status.settled() ? null : "replicas or leaders are still being relocated");
     }
 
     private void printStatus(ClusterStatus status) {

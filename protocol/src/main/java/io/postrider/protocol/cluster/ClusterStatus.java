@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,6 +34,14 @@ public record ClusterStatus(
     /** Returns why the cluster is unhealthy. Each kind of reason is summarized after its first ten instances. */
     public List<String> reasons() {
         return listReasons(MAX_REASONS_PER_KIND);
+    }
+
+    /** Returns the first reason but a buffered device that is behind, which an operator's procedure must not wait for. */
+    public Optional<String> findClusterReason() {
+        return reasonGroups.stream()
+                .filter(group -> !group.awaitsUpload())
+                .flatMap(group -> group.examples().stream())
+                .findFirst();
     }
 
     public List<String> listReasons(int maxCountPerKind) {
@@ -99,7 +108,11 @@ public record ClusterStatus(
     }
 
     /** The first ten of {@code count} reasons of one kind. */
-    public record ReasonGroup(List<String> examples, long count) {}
+    public record ReasonGroup(List<String> examples, long count, boolean awaitsUpload) {
+        public ReasonGroup(List<String> examples, long count) {
+            this(examples, count, false);
+        }
+    }
 
     /** A shard that is under-replicated if it has a leader, and otherwise waiting. */
     public record DegradedShard(int shardId, boolean hasLeader, int liveReplicaCount, String reason) {}

@@ -87,7 +87,9 @@ public record ShardReport(
             FAILING_GROUP,
             LAGGING_OUTBOX,
             STALLED_SUBSCRIPTION,
-            WAITING_MESSAGES
+            WAITING_MESSAGES,
+            /** An overdue timer or waiting messages in a mailbox with supplied times, which only a device can end. */
+            AWAITED_UPLOAD
         }
     }
 

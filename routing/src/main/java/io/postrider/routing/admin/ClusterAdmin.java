@@ -120,7 +120,7 @@ public final class ClusterAdmin {
                         new Failure(ErrorCode.NO_MATCH, "no node matches the drain's target " + target.formatLabels()));
             } else {
                 slot.setStep(collectReports(false, reports -> {
-                    Failure refusal = checkRespondingNodes(listActiveNodes(topology), nodeIds, reports);
+                    Failure refusal = checkRespondingNodes(topology, nodeIds, reports);
                     if (refusal == null) {
                         pollDrain(slot, new ClusterRequest.DrainNodes(nodeIds), remainingReplicaListener, callback);
                     } else {
@@ -134,8 +134,13 @@ public final class ClusterAdmin {
 
     /** A drain cannot be undone, and the catalog counts the machines that are down. One of such a machine takes no capacity away. */
     private static @Nullable Failure checkRespondingNodes(
-            List<NodeInfo> activeNodes, List<Long> drainedIds, StatusBuilder reports) {
-        FailureDomain domain = reports.getFailureDomain();
+            TopologySnapshot topology, List<Long> drainedIds, StatusBuilder reports) {
+        List<NodeInfo> activeNodes = listActiveNodes(topology);
+        boolean needsSites = topology.getShards().stream()
+                .map(Topology.ShardEntry::membership)
+                .anyMatch(membership -> ShardIds.isCrossSiteShard(membership.shardId())
+                        && !Collections.disjoint(NodeInfo.listIds(membership.voters()), drainedIds));
+        FailureDomain domain = needsSites ? FailureDomain.SITE : reports.getFailureDomain();
         List<NodeInfo> remaining = activeNodes.stream()
                 .filter(node -> !drainedIds.contains(node.id()))
                 .toList();

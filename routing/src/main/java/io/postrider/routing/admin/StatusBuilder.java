@@ -155,12 +155,14 @@ final class StatusBuilder {
                     : reports.stream()
                             .mapToLong(report -> report.problemCounts().get(kind.ordinal()))
                             .sum();
-            addReasons(reasons, instances, count);
+            addReasons(reasons, instances, count, kind == ShardReport.Problem.Kind.AWAITED_UPLOAD);
         }
         // Such a site matters only while a shard needs it or a timer is overdue, and each of those is a reason by
         // itself.
         List<ClusterStatus.ReasonGroup> siteReasons = new ArrayList<>();
-        addReasons(siteReasons, reasons.isEmpty() ? List.of() : NodeProblems.describeUnreachableSites(listNodes()));
+        List<String> sites = reasons.isEmpty() ? List.of() : NodeProblems.describeUnreachableSites(listNodes());
+        addReasons(
+                siteReasons, sites, sites.size(), reasons.stream().allMatch(ClusterStatus.ReasonGroup::awaitsUpload));
         reasons.addAll(0, siteReasons);
         return new ClusterStatus(reasons, isSettled(), listNodes(), degradedShards, reports);
     }
@@ -394,6 +396,8 @@ final class StatusBuilder {
             case LAGGING_OUTBOX -> "has a lagging outbox";
             case STALLED_SUBSCRIPTION -> "has a stalled subscription";
             case WAITING_MESSAGES -> "has waiting messages";
+            case AWAITED_UPLOAD ->
+                problem.group().isEmpty() ? "has waiting messages" : "has the lagging group '" + problem.group() + "'";
             case HEAP_SHORTAGE -> null;
             case HEAP_PAUSE -> "waits for heap space";
             case STALLED_MOVE -> "has a stalled move";
@@ -405,13 +409,14 @@ final class StatusBuilder {
     }
 
     private static void addReasons(List<ClusterStatus.ReasonGroup> reasons, List<String> instances) {
-        addReasons(reasons, instances, instances.size());
+        addReasons(reasons, instances, instances.size(), false);
     }
 
-    private static void addReasons(List<ClusterStatus.ReasonGroup> reasons, List<String> instances, long count) {
+    private static void addReasons(
+            List<ClusterStatus.ReasonGroup> reasons, List<String> instances, long count, boolean awaitsUpload) {
         if (!instances.isEmpty()) {
             reasons.add(new ClusterStatus.ReasonGroup(
-                    instances.stream().limit(ClusterStatus.MAX_REASONS_PER_KIND).toList(), count));
+                    instances.stream().limit(ClusterStatus.MAX_REASONS_PER_KIND).toList(), count, awaitsUpload));
         }
     }
 }

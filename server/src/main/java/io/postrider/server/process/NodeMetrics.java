@@ -118,6 +118,8 @@ final class NodeMetrics {
                         + sumShards(
                                 shard -> shard.problemCounts().get(ShardReport.Problem.Kind.WAITING_MESSAGES.ordinal()))
                         + sumShards(
+                                shard -> shard.problemCounts().get(ShardReport.Problem.Kind.AWAITED_UPLOAD.ordinal()))
+                        + sumShards(
                                 shard -> shard.problemCounts().get(ShardReport.Problem.Kind.STUCK_HANDLER.ordinal())));
         addShardCounter(
                 "handler_seconds", "Time in handlers, estimated from samples.", totals -> totals.handlerTimeMs() / 1e3);

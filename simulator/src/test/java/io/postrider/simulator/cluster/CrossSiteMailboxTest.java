@@ -125,6 +125,19 @@ class CrossSiteMailboxTest {
     }
 
     @Test
+    void drainOfASitesLastRespondingMachineIsRefused() {
+        startSites(2, 1, 2);
+        createMailbox(Target.ofSite("site-2"));
+        String machine = fixture.describeMailbox(NAME).node().machine();
+        sites.getLast().stream()
+                .filter(other -> !other.getName().equals(machine))
+                .forEach(SimulatedMachine::kill);
+
+        assertThatThrownBy(() -> fixture.await(fixture.getOperator().drain(Target.ofMachine(machine))))
+                .hasMessageContaining("only 2 of the 3 sites");
+    }
+
+    @Test
     void repairDrainAndRestartKeepThreeSites() {
         startSites(3, 3, 3);
         createMailbox(Target.ofSite("site-0"));

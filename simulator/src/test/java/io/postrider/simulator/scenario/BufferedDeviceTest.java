@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.Operation.PromiseTime.Kind;
@@ -158,8 +159,14 @@ class BufferedDeviceTest {
 
         assertThat(alarms).containsExactly(new Alarm(3, Uncertainty.NONE), new Alarm(6, Uncertainty.NONE));
         // The last timer is a minute overdue.
-        assertThat(scenario.cluster.await(scenario.operator.getStatus()).isHealthy())
-                .isFalse();
+        ClusterStatus status = scenario.cluster.await(scenario.operator.getStatus());
+        assertThat(status.reasons()).anyMatch(reason -> reason.contains("a timer is overdue"));
+        assertThat(status.reasons().stream().anyMatch(reason -> reason.contains("has waiting messages")))
+                .isEqualTo(!livePath.equals("none"));
+        stream.promiseTime(0, Kind.FINAL);
+        scheduler.runFor(5000);
+        assertThat(scenario.cluster.await(scenario.operator.getStatus()).reasons())
+                .isEmpty();
     }
 
     /** A slow relay sends the readings from before and after the block in one run. */

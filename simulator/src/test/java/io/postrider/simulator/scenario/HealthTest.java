@@ -125,6 +125,8 @@ class HealthTest {
         assertThat(listReasons()).isEmpty();
         scenario.scheduler.runFor(10_000);
         assertThat(listReasons()).singleElement().asString().contains("mailbox 'rig'", "sender 'gateway'");
+        assertThat(scenario.cluster.await(scenario.operator.getStatus()).findClusterReason())
+                .isEmpty();
         stream.promiseTime(0, Operation.PromiseTime.Kind.SILENT);
     }
 

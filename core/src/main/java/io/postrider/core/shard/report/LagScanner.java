@@ -12,7 +12,9 @@ import io.postrider.protocol.cluster.ShardReport.LaggingMailbox;
 import io.postrider.protocol.cluster.ShardReport.Problem;
 import io.postrider.protocol.model.Webhook;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the groups whose handlers are stuck or behind, and the subscriptions whose readers are gone. It scans for a report, so messages pay nothing for it. */
@@ -34,7 +36,15 @@ final class LagScanner {
 
     private record Lag(Group group, long durationMs, long backlog) {}
 
-    private record StageLag(Mailbox mailbox, long ageMs) {}
+    /** An overdue timer of {@code group}, or the staged messages if that is empty. */
+    private record Wait(Mailbox mailbox, String group, long ageMs) {
+        String describeDelay() {
+            return (group.isEmpty()
+                            ? "the first was sent " + ageMs + " ms ago"
+                            : "a timer is overdue by " + ageMs + " ms")
+                    + "; it waits for " + describeAwaitedInput(mailbox);
+        }
+    }
 
     private record Stall(String mailbox, String subject, String cause, long ageMs, long backlog) {}
 
@@ -93,22 +103,8 @@ final class LagScanner {
                     lag.group.getName(),
                     () -> lag.backlog + " events are unhandled; the oldest was accepted " + lag.durationMs + " ms ago");
         }
-        for (Lag lag : scan.overdueGroups.listItems()) {
-            problems.addProblem(
-                    Problem.Kind.LAGGING_GROUP,
-                    lag.group.mailbox.name,
-                    lag.group.getName(),
-                    () -> "a timer is overdue by " + lag.durationMs + " ms; it waits for "
-                            + describeAwaitedInput(lag.group.mailbox));
-        }
-        for (StageLag lag : scan.overdueStages.listItems()) {
-            problems.addProblem(
-                    Problem.Kind.WAITING_MESSAGES,
-                    lag.mailbox.name,
-                    "",
-                    () -> "the first was sent " + lag.ageMs + " ms ago; it waits for "
-                            + describeAwaitedInput(lag.mailbox));
-        }
+        scan.waitsByKind.forEach((kind, waits) -> waits.listItems()
+                .forEach(wait -> problems.addProblem(kind, wait.mailbox.name, wait.group, wait::describeDelay)));
         for (Stall stall : scan.stalls.listItems()) {
             problems.addProblem(
                     Problem.Kind.STALLED_SUBSCRIPTION,
@@ -118,9 +114,11 @@ final class LagScanner {
                             + stall.ageMs + " ms ago");
         }
         problems.setCount(Problem.Kind.STALLED_SUBSCRIPTION, scan.stallCount);
-        problems.setCount(Problem.Kind.WAITING_MESSAGES, scan.overdueStageCount);
+        scan.waitCounts.forEach(problems::setCount);
         problems.setCount(Problem.Kind.STUCK_HANDLER, scan.stuckCount);
-        problems.setCount(Problem.Kind.LAGGING_GROUP, scan.lateCount);
+        problems.setCount(
+                Problem.Kind.LAGGING_GROUP,
+                scan.lateCount + scan.waitCounts.getOrDefault(Problem.Kind.LAGGING_GROUP, 0));
     }
 
     private final class Scan {
@@ -131,14 +129,11 @@ final class LagScanner {
                 new TopList<>(ProblemList.MAX_LISTED, Comparator.comparingLong(Lag::durationMs));
         final TopList<Lag> lateGroups =
                 new TopList<>(ProblemList.MAX_LISTED, Comparator.comparingLong(Lag::durationMs));
-        final TopList<Lag> overdueGroups =
-                new TopList<>(ProblemList.MAX_LISTED, Comparator.comparingLong(Lag::durationMs));
         final TopList<LaggingMailbox> mailboxes =
                 new TopList<>(LAGGING_COUNT, Comparator.comparingLong(LaggingMailbox::oldestUnhandledAgeMs));
         final TopList<Stall> stalls = new TopList<>(ProblemList.MAX_LISTED, Comparator.comparingLong(Stall::ageMs));
-        final TopList<StageLag> overdueStages =
-                new TopList<>(ProblemList.MAX_LISTED, Comparator.comparingLong(StageLag::ageMs));
-        int overdueStageCount;
+        final Map<Problem.Kind, TopList<Wait>> waitsByKind = new EnumMap<>(Problem.Kind.class);
+        final Map<Problem.Kind, Integer> waitCounts = new EnumMap<>(Problem.Kind.class);
         int stallCount;
         int stuckCount;
         int lateCount;
@@ -152,8 +147,7 @@ final class LagScanner {
         private void checkTimers(Group group) {
             long dueMs = TimerDriver.findDueMs(group);
             if (checksTimers && group.error == null && !group.isReplaying() && dueMs < clockMs - MAX_TIMER_DELAY_MS) {
-                lateCount++;
-                overdueGroups.addItem(new Lag(group, clockMs - dueMs, 0));
+                addWait(group.mailbox, group.getName(), clockMs - dueMs);
             }
         }
 
@@ -163,9 +157,20 @@ final class LagScanner {
                     ? 0
                     : clockMs + mailbox.clockOffsetMs - stage.getFirstTimeMs();
             if (checksTimers && ageMs > MAX_TIMER_DELAY_MS) {
-                overdueStageCount++;
-                overdueStages.addItem(new StageLag(mailbox, ageMs));
+                addWait(mailbox, "", ageMs);
             }
+        }
+
+        private void addWait(Mailbox mailbox, String group, long ageMs) {
+            Problem.Kind kind = group.isEmpty() ? Problem.Kind.WAITING_MESSAGES : Problem.Kind.LAGGING_GROUP;
+            if (mailbox.hasHadSuppliedTimes) {
+                kind = Problem.Kind.AWAITED_UPLOAD;
+            }
+            waitCounts.merge(kind, 1, Integer::sum);
+            waitsByKind
+                    .computeIfAbsent(
+                            kind, _ -> new TopList<>(ProblemList.MAX_LISTED, Comparator.comparingLong(Wait::ageMs)))
+                    .addItem(new Wait(mailbox, group, ageMs));
         }
 
         /** Counts the stalled subscriptions, and returns the one with the oldest message. A reader may acknowledge as rarely as it likes. */
