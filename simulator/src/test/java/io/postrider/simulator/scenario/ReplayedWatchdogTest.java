@@ -168,7 +168,7 @@ final class ReplayedWatchdogTest {
 
     /** A new leader does not know up to which time its predecessor had all requests. */
     @Test
-    @ExpectedToFail(value = "K112", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "N433", withExceptions = AssertionError.class)
     void silenceOfAPlainHttpDeviceThatEndsRightAfterAFailoverIsReplayed() {
         SendStream stream = openGateway().getStream(NAME);
         sendHeartbeats(stream, 50);
