@@ -74,11 +74,22 @@ class SimilarFilesTest extends FollowerFixture {
 
     @Test
     void middleThatIsRewrittenDuringAStopIsSent() throws Exception {
+        checkRewrittenMiddle(true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N483", withExceptions = AssertionError.class)
+    void middleThatIsRewrittenBetweenPollsIsSent() throws Exception {
+        checkRewrittenMiddle(false);
+    }
+
+    private void checkRewrittenMiddle(boolean isStopped) throws Exception {
         List<String> expected = new ArrayList<>(
                 IntStream.range(0, 400).mapToObj("test %03d: PASS"::formatted).toList());
         Files.write(file, expected);
         expectLines(expected.toArray());
-        runDuringStop(
+        runUnobserved(
+                isStopped,
                 () -> Files.writeString(file, Files.readString(file).replace("200: PASS", "200: FAIL") + "end\n"));
         expected.addAll(Files.readAllLines(file));
         expectLines(expected.toArray());
