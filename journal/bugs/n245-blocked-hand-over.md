@@ -11,4 +11,4 @@ The simulator then found a second case: a hand-over at the end of a long partiti
 
 **Test.** `ClosedSenderTest.outageDuringAHandOverOrTheCloseIsNoSilence`.
 
-**Cost.** One more entry for a call that was blocked. A close gives up after 3 s without progress, and then loses its own wait.
+**Cost.** One more entry for a call that was blocked.

@@ -33,7 +33,8 @@ public final class DeviceAccess {
             case Operation.GetChannel(SenderIdentity sender, boolean returnsDigest) ->
                 new Operation.GetChannel(sender.withOwner(resolve.apply(sender.owner())), returnsDigest);
             case Operation.CloseChannel close ->
-                new Operation.CloseChannel(close.channelId(), resolve.apply(close.owner()), close.block());
+                new Operation.CloseChannel(
+                        close.channelId(), resolve.apply(close.owner()), close.block(), close.stampMs());
             case Operation.PromiseTime(int channelId, String owner, long untilMs, Operation.PromiseTime.Kind kind) ->
                 new Operation.PromiseTime(channelId, resolve.apply(owner), untilMs, kind);
             case Operation.HandOver handOver ->

@@ -103,12 +103,15 @@ public sealed interface Operation {
             long stampMs,
             @Field(4) @Nullable BlockedTime block) implements Operation {}
 
-    /** Ends a channel, or for a device's named sender only the wait of timers for it. A repeat can add blocked time. */
+    /** Ends a channel, or for a device's named sender only the wait of timers for it. A repeat can add blocked time, and so does a delay since {@code stampMs} unless that is 0. */
     @Tag(2)
     record CloseChannel(
-            int channelId, String owner, @Field(2) @Nullable BlockedTime block) implements Operation {
+            int channelId,
+            String owner,
+            @Field(2) @Nullable BlockedTime block,
+            @Field(3) long stampMs) implements Operation {
         public CloseChannel(int channelId, String owner) {
-            this(channelId, owner, null);
+            this(channelId, owner, null, 0);
         }
 
         public CloseChannel(int channelId) {

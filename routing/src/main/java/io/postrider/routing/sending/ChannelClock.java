@@ -137,6 +137,12 @@ final class ChannelClock {
         }
     }
 
+    /** Precedes the first message. */
+    void addOpeningBlock(long startMs, long endMs) {
+        blockedMs += endMs - startMs;
+        confirmedUntilMs = endMs;
+    }
+
     void addHandlerWait(long startMs) {
         handlerWaitCount++;
         awaitedSendMs = lastSendMs;

@@ -17,7 +17,6 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
-import io.postrider.protocol.runtime.CancellableSlot;
 import io.postrider.routing.ClusterAccess;
 import io.postrider.routing.MailboxTracker;
 import io.postrider.routing.OperationCall;
@@ -473,7 +472,7 @@ public final class SendChannel extends MailboxTracker
         stopPromising();
     }
 
-    private void stopPromising() {
+    void stopPromising() {
         if (needsRegistration || client != null || session != null) {
             context.reporter.removeChannel(this);
         }
@@ -512,27 +511,9 @@ public final class SendChannel extends MailboxTracker
     public Cancellable close(Runnable onClosed) {
         BlockedTime block = measureBlock();
         stopSending();
-        if (!opened) {
-            return context.loop.schedule(0, TimeUnit.MILLISECONDS, onClosed);
-        }
-        Runnable finish = () -> {
-            stopPromising();
-            onClosed.run();
-        };
-        CancellableSlot step = new CancellableSlot();
-        step.setStep(executeOperation(new Operation.CloseChannel(channelId, "", block), (_, _) -> {
-            // The successor's first message has waited for this call.
-            if (hasHandedOver && hasLongerBlock(block)) {
-                step.setStep(executeOperation(
-                        new Operation.CloseChannel(channelId, "", measureBlock()), (_, _) -> finish.run()));
-            } else {
-                finish.run();
-            }
-        }));
-        return () -> {
-            step.cancel();
-            stopPromising();
-        };
+        return opened
+                ? new CloseCall(context, this, block, hasHandedOver, onClosed)
+                : context.loop.schedule(0, TimeUnit.MILLISECONDS, onClosed);
     }
 
     /** Returns null unless all messages are acknowledged, and blocked time follows the last one. */

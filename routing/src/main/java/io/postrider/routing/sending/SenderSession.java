@@ -12,10 +12,12 @@ import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.CancellableSlot;
 import io.postrider.routing.ClusterAccess;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -40,7 +42,17 @@ public final class SenderSession {
     /** The channels that {@link #getLastSequence} has opened, by mailbox. One that is dropped here expires when idle. */
     private final LinkedHashMap<String, ChannelRelease.ClosableChannel> queriedChannels = new LinkedHashMap<>();
 
+    /** The waits of {@link #getLastSequence} by mailbox, which the first message of its channel reports. */
+    private final Map<String, OpeningBlock> openingBlocks = new HashMap<>(0);
+
     private volatile boolean fenced;
+
+    private record OpeningBlock(long startMs, long endMs) {
+        OpeningBlock append(OpeningBlock later) {
+            return new OpeningBlock(
+                    later.startMs - (Math.min(endMs, later.startMs) - Math.min(startMs, later.startMs)), later.endMs);
+        }
+    }
 
     private SenderSession(SendContext context, SenderIdentity identity) {
         this.context = context;
@@ -101,6 +113,10 @@ public final class SenderSession {
     public SendChannel openChannel(String mailbox, ClusterAccess.ChannelListener listener) {
         SendChannel channel = SendChannel.open(context, this, mailbox, listener);
         channels.add(channel);
+        OpeningBlock block = openingBlocks.remove(mailbox);
+        if (block != null) {
+            channel.clock.addOpeningBlock(block.startMs(), block.endMs());
+        }
         if (fenced) {
             channel.cancel();
             context.loop.execute(() -> listener.onFailed(createFencedFailure(), false));
@@ -119,7 +135,18 @@ public final class SenderSession {
         if (!isNamed()) {
             return queryChannel(mailbox, new Operation.GetChannel(getIdentity()), callback);
         }
-        // The channel is open from now on, so timers must be able to ask its client.
+        long blockStartMs = context.loop.getMonotonicMs() + context.clock.getThresholdMs();
+        return openQueriedChannel(mailbox, (mailboxId, result) -> {
+            if (context.loop.getMonotonicMs() > blockStartMs && openingBlocks.size() < MAX_QUERIED_CHANNEL_COUNT) {
+                openingBlocks.merge(
+                        mailbox, new OpeningBlock(blockStartMs, context.loop.getMonotonicMs()), OpeningBlock::append);
+            }
+            callback.onResult(mailboxId, result);
+        });
+    }
+
+    /** The channel is open from now on, so timers must be able to ask its client. */
+    private Cancellable openQueriedChannel(String mailbox, ClusterAccess.OperationCallback callback) {
         ClientId client = findClientId(mailbox);
         if (client != null) {
             return queryChannel(mailbox, getOpenOperation(client), callback);

@@ -313,7 +313,7 @@ final class SendingEndpoints {
                         0)
                 : null;
         Operation close = new Operation.CloseChannel(
-                handle.channelId(), parameters.principal().getName(), block);
+                handle.channelId(), parameters.principal().getName(), block, 0);
         String location = parameters.getText("location", handle.location());
         return gateway.runCall("closeChannel", parameters.getCallOptions(), call -> {
             locations.adoptLocation(handle.mailbox(), handle.mailboxId(), location);

@@ -117,6 +117,30 @@ class ClosedSenderTest {
         assertThat(alarms).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void partitionDuringAChangeOfSendersIsNoSilence(boolean handsOver) {
+        SenderHistory successor = scenario.history.openSender(device.sender.client, "successor");
+        scenario.cluster.waitUntil("the sender is open", successor::isOpen);
+        if (handsOver) {
+            awaitCall(device.handOver("successor"));
+            closeSender(device.sender);
+        } else {
+            readLastSequence(successor);
+        }
+        scenario.cluster.getNetwork().isolateHost(device.sender.client.host());
+        scenario.scheduler.scheduleMs(2000, scenario.cluster.getNetwork()::healPartitions);
+        if (handsOver) {
+            readLastSequence(successor);
+            scenario.scheduler.runFor(100);
+        } else {
+            closeSender(device.sender);
+        }
+        scenario.startTraffic(successor.getStream("rig"), 100_000);
+        scenario.scheduler.runFor(5000);
+        assertThat(alarms).isEmpty();
+    }
+
     @Test
     void handOverAtTheEndOfAPartitionRaisesNoSecondAlarm() {
         SenderHistory successor = scenario.openSender("successor");

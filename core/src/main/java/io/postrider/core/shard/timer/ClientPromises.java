@@ -489,6 +489,7 @@ final class ClientPromises {
         progress.blockedMs = promise.blockedMs();
         progress.blockEndMs = promise.blockEndMs();
         progress.isPresent = promise.isPresent();
+        progress.hasChannel = promise.hasChannel();
         progress.isCovered |= promise.isPresent() && !client.isGateway();
         Reading reading = getStream(client.key(), leadership.clock.getNowMs()).reading;
         if (reading != null && !channel.isBound() && !promise.isPresent() && !client.isGateway()) {

@@ -150,8 +150,14 @@ final class InputTracker {
         if (channel.isBound() && channel.getLastStampMs() + channel.getOffsetMs() > handOver.timeMs()) {
             return true;
         }
+        InputProgress progress = channel.progress;
+        // After getLastSequence, only the first message can report how long that call has waited.
+        boolean isOnlyQueried = channel.getLastStampMs() == 0 && (progress == null || !progress.hasChannel);
+        if (isOnlyQueried && progress != null) {
+            progress.isCovered = false;
+        }
         long timeMs = channel.isInput() ? clients.findTimeMs(frontier, mailbox, channel, nowMs) : Frontier.EXCLUDED;
-        return timeMs != Frontier.EXCLUDED && timeMs > handOver.timeMs();
+        return !isOnlyQueried && timeMs != Frontier.EXCLUDED && timeMs > handOver.timeMs();
     }
 
     private void addInput(Frontier frontier, Mailbox mailbox, Channel channel, int maxLagMs, long nowMs) {

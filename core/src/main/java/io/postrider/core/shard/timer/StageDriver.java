@@ -268,7 +268,9 @@ public final class StageDriver {
         } else {
             leadership.propose(command);
         }
-        if (frontier.mark != merge.proposedMark || !marks.isEmpty() || !mailbox.pendingMarks.isEmpty()) {
+        if (frontier.mark != merge.proposedMark
+                || !marks.isEmpty()
+                || mailbox.pendingMarks.endsBefore(frontier.timeMs)) {
             merge.proposedMark = frontier.mark;
             // Predicted records would have the earlier marks, and lack the tick at the end of an interval.
             mailbox.predictionBarrier = leadership.entries.getStartedEntryCount();

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens and closes the channels of a mailbox. */
 public final class ChannelApplier {
+    /** As for any wait, a client's threshold and the transit do not count. */
+    private static final int MAX_ORDINARY_DELAY_MS = 200;
+
     private ChannelApplier() {}
 
     public static OperationResult openChannel(ShardState state, Mailbox mailbox, Operation.OpenChannel open) {
@@ -225,6 +228,24 @@ public final class ChannelApplier {
         }
     }
 
+    /** The caller of a close has waited for as long as its request was delayed, and no query may follow. */
+    private static @Nullable BlockedTime addOwnDelay(
+            ShardState state, Mailbox mailbox, Channel channel, Operation.CloseChannel close) {
+        BlockedTime block = close.block();
+        long delayMs = close.stampMs() == 0 || !channel.isBound() || !channel.isInput()
+                ? 0
+                : state.clockMs
+                        + mailbox.clockOffsetMs
+                        - (close.stampMs() + channel.getOffsetMs())
+                        - MAX_ORDINARY_DELAY_MS;
+        return delayMs <= 0
+                ? block
+                : new BlockedTime(
+                        channel.getLastSequence(),
+                        delayMs + (block == null ? 0 : block.blockedMs()),
+                        state.clockMs + mailbox.clockOffsetMs - channel.getOffsetMs());
+    }
+
     public static void recordClientClose(ShardState state, Command.RecordClientClose command) {
         Mailbox mailbox = state.findForUpdate(command.mailboxId());
         Channel channel = mailbox == null ? null : mailbox.channels.findById(command.channelId());
@@ -302,7 +323,7 @@ public final class ChannelApplier {
         SenderIdentity sender = channel.sender.identity();
         if (sender.kind() == SenderIdentity.Kind.NAMED) {
             if (close.owner().equals(sender.owner())) {
-                applyBlock(state, mailbox, channel, close.block());
+                applyBlock(state, mailbox, channel, addOwnDelay(state, mailbox, channel, close));
                 closeNamedChannel(state, mailbox, channel);
             }
             return OperationResult.COMPLETED;
@@ -310,7 +331,7 @@ public final class ChannelApplier {
         if (!Ownership.isOperator(close.owner()) && !close.owner().equals(sender.owner())) {
             return Ownership.createRefusal("sender", sender.name(), sender.owner(), close.owner());
         }
-        applyBlock(state, mailbox, channel, close.block());
+        applyBlock(state, mailbox, channel, addOwnDelay(state, mailbox, channel, close));
         // Format 1 has no owner, and drops the traffic of a sender without a site at once.
         boolean keepsTraffic = !sender.site().isEmpty() || !close.owner().isEmpty();
         if (sender.kind() == SenderIdentity.Kind.UNNAMED && keepsTraffic) {

@@ -10,6 +10,7 @@ import io.postrider.core.state.Command;
 import io.postrider.core.state.ShardState;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.model.Uncertainty;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,6 +183,9 @@ public final class ClockAligner {
         if (mailbox.isMerging()
                 || (state.getFormatVersion() >= 5 && ClosedSenders.hasPossibleTimer(mailbox, channel, startMs))) {
             StageApplier.addPostponement(state, mailbox, channel, startMs, newMs);
+            if (state.getFormatVersion() >= 5) {
+                postponePredecessors(state, mailbox, channel, startMs, newMs);
+            }
             long totalMs = Math.max(newMs, channel.isLink() ? 0 : blockedMs);
             long fromMs =
                     block.hasExactEnd() ? block.endMs() - totalMs : channel.getLastStampMs() + channel.getOffsetMs();
@@ -198,6 +202,19 @@ public final class ClockAligner {
             boolean mayCirculate = channel.isLink() && channel.id != mailbox.firstLagChannelId;
             mailbox.lagMs += (int) (mayCirculate ? newMs - 1 - newMs / 64 : newMs);
         }
+    }
+
+    /** Until its first message has run, the timers of a device that has handed over are those of its earlier sender. */
+    private static void postponePredecessors(
+            ShardState state, Mailbox mailbox, Channel successor, long startMs, long delayMs) {
+        mailbox.getHandOvers().stream()
+                .filter(handOver ->
+                        handOver.successor().equals(successor.sender.identity().name())
+                                && handOver.channelId() != successor.id)
+                .map(handOver -> mailbox.channels.findById(handOver.channelId()))
+                .filter(Objects::nonNull)
+                .distinct()
+                .forEach(predecessor -> StageApplier.addPostponement(state, mailbox, predecessor, startMs, delayMs));
     }
 
     /** The sender might have reset the other timers too, or those downstream, so their expirations get a mark. */

@@ -10,6 +10,9 @@ public final class InputProgress {
 
     public long promiseMs;
 
+    /** Whether the client has the channel for sending, and has not only read its last sequence. */
+    public boolean hasChannel;
+
     /** Whether the sender had nothing left to deliver. */
     public boolean isPresent;
 

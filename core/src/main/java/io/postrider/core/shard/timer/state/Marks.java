@@ -81,6 +81,10 @@ public record Marks(List<MarkInterval> intervals) {
         return result;
     }
 
+    public boolean endsBefore(long timeMs) {
+        return !isEmpty() && intervals.getFirst().untilMs() < timeMs;
+    }
+
     /** Removes the intervals that end by {@code timeMs}. */
     public Marks removeEnded(long timeMs) {
         return isEmpty() || intervals.getFirst().untilMs() > timeMs
