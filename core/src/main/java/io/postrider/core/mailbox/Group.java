@@ -329,6 +329,12 @@ public final class Group extends GroupExecution {
         }
     }
 
+    /** Applies the postponement at {@code position}, whose delay can be negative. */
+    public void postponeTimers(byte[] records, int position) {
+        Inbox.postponeTimers(records, position, getLiveTimers());
+        minTimerDueMs = Long.MIN_VALUE;
+    }
+
     /** Discards the timer changes that have not applied. */
     public void resetLiveTimers() {
         proposedSends = null;

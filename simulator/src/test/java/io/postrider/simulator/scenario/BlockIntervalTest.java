@@ -3,10 +3,12 @@ package io.postrider.simulator.scenario;
 import static io.postrider.simulator.scenario.TimerScenario.TIMEOUT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.WaitOptions;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.Operation.PromiseTime.Kind;
+import io.postrider.simulator.engine.Invocation;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SentMessage;
@@ -60,11 +62,17 @@ class BlockIntervalTest {
     void blockOfTheRemainingSenderHidesNoSilenceOfAClosedOne(boolean isNamed) {
         test.scenario.sendMessages(device, 1);
         SendStream closing = test.openStream(isNamed ? "device" : null, "rig");
+        test.runHook = run -> {
+            if (run.getInvocation().message() != null) {
+                run.emitEffect(new Effect.SetTimer("debounce", 200, false));
+            }
+        };
         test.sendHeartbeats(closing, 500);
+        test.scenario.waitUntilHandled("rig");
         closing.sender.getSession().close(() -> {});
         test.scheduler.runFor(300);
         test.blockSender(device, 3000);
-        assertThat(test.alarms).hasSize(1);
+        assertThat(test.alarms).extracting(Invocation::timerName).contains("silence");
     }
 
     @Test

@@ -68,6 +68,31 @@ class SuspendedSenderTest {
                 .containsOnly(Uncertainty.NONE);
     }
 
+    /** The device is silent for 20 s after the gateway's restart. It returns before the gateway reaches the cluster, or never. */
+    @ParameterizedTest
+    @CsvSource({"rig, true", "summary, true", "rig, false", "summary, false"})
+    void silenceAfterAnOfflineRestartRaisesOneTimelyAlarm(String watchdogMailbox, boolean returns) {
+        long lastReadingMs = gateway.sender.client.router().getLoop().getWallClockMs();
+        sendReading(0, watchdogMailbox);
+        suspendGateway();
+        test.scenario.startTraffic(console, 100_000);
+        test.scheduler.runFor(30_000);
+        gateway = test.openStream("gateway", "rig");
+        test.scheduler.runFor(100);
+        gateway.promiseTime(20_000, Kind.BLOCKED);
+        test.scheduler.runFor(20);
+        if (returns) {
+            sendReading(0, watchdogMailbox);
+        }
+        for (int count = 0; count < (returns ? 2 : 10); count++) {
+            gateway.promiseTime(0, Kind.SILENT);
+            test.scheduler.runFor(500);
+        }
+        assertThat(test.alarms)
+                .singleElement()
+                .satisfies(alarm -> assertThat(alarm.nowMs() - lastReadingMs).isBetween(11_500L, 13_000L));
+    }
+
     @Test
     void statusNamesTheSenderAtTheRootOfAWait() {
         sendReading(0, "summary");

@@ -173,7 +173,7 @@ final class TaskPlanner {
             return null;
         }
         if (tick.isPostponement()) {
-            Inbox.postponeTimers(getEvents(group).readRecord(group.executedOffset), 0, group.getLiveTimers());
+            group.postponeTimers(getEvents(group).readRecord(group.executedOffset), 0);
             // A timer that a proposed tick covered has no check, and may now be due after that tick.
             timers.scheduleTimers(group);
             return null;
@@ -396,6 +396,10 @@ final class TaskPlanner {
                 index < maxCopiedCount;
                 index++, position += LittleEndian.getInt(array, position + EventRecord.LENGTH)) {
             if (EventRecord.isPostponement(array, position)) {
+                // A timer that becomes due earlier may precede the next message.
+                if (Inbox.getPostponementMs(array, position) < 0) {
+                    break;
+                }
                 continue;
             }
             long eventTimeMs = EventRecord.getEventTimeMs(array, position);

@@ -202,7 +202,13 @@ final class LinkPromises {
         if (leadership.state.findMailbox(mailbox.id) != mailbox) {
             return false;
         }
-        if (answer.isIdle() && measureNewLagMs(channel, progress) > 0 && InputQueries.mustLogBlocks(mailbox)) {
+        // While the relay is behind its earlier promise, it may yet send the messages that reset the timers.
+        boolean hasLowerLag = mailbox.hasHadSuppliedTimes
+                && channel.isBound()
+                && channel.measureNewBlockMs(answer.lagMs()) < 0
+                && promiseMs >= progress.promiseMs;
+        if (answer.isIdle()
+                && (hasLowerLag || (measureNewLagMs(channel, progress) > 0 && InputQueries.mustLogBlocks(mailbox)))) {
             queries.proposeAlignment(mailbox, channel, reading, channel.getLastSequence());
         } else if (channel.isBound()
                 ? InputQueries.isMisaligned(mailbox, channel, reading)

@@ -5,7 +5,6 @@ import io.postrider.core.handler.SendStamp;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.shard.inbox.state.Inbox;
 import io.postrider.core.shard.outbox.state.Route;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.timer.state.Expirations;
@@ -142,7 +141,7 @@ public final class TaskEffects {
     private void applyPostponement() {
         postponementCount++;
         if (group.hasLiveTimers()) {
-            Inbox.postponeTimers(batch.records.getArray(), recordPosition, group.getLiveTimers());
+            group.postponeTimers(batch.records.getArray(), recordPosition);
             // A timer that a proposed tick covered has no check, and may now be due after that tick.
             driver.scheduleTimers(group);
         }

@@ -313,9 +313,8 @@ public final class AppendApplier {
                     channel,
                     BlockReport.of(blockedMs, endStampMs, channel.getOffsetMs(), timeMs, timeMs));
             stamper.loadTimes(mailbox);
-        } else if (channel.isLink() && channel.measureNewBlockMs(blockedMs) < 0 && state.getFormatVersion() >= 5) {
-            // The end of a suspension has lowered the relay's lag.
-            channel.recordBlock(blockedMs);
+        } else if ((stamper.times.flags & TimeFlags.SUPPLIED) != 0) {
+            SuppliedBlocks.lowerLag(state, mailbox, channel, blockedMs);
         }
     }
 

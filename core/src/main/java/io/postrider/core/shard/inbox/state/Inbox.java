@@ -150,8 +150,11 @@ public class Inbox {
     /** Applies the record of such an event. */
     public static void postponeTimers(byte[] array, int position, LiveTimers timers) {
         timers.postponeTimers(
-                LittleEndian.getInt(array, position + EventRecord.HEADER_BYTES),
-                LittleEndian.getLong(array, position + EventRecord.HEADER_BYTES + Integer.BYTES));
+                LittleEndian.getInt(array, position + EventRecord.HEADER_BYTES), getPostponementMs(array, position));
+    }
+
+    public static long getPostponementMs(byte[] array, int position) {
+        return LittleEndian.getLong(array, position + EventRecord.HEADER_BYTES + Integer.BYTES);
     }
 
     /** Returns the event time, or {@link EventRecord#UNSTAMPED}. */

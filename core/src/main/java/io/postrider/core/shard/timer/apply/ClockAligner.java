@@ -151,6 +151,7 @@ public final class ClockAligner {
         alignChannel(
                 state, mailbox, channel, command.senderNowMs(), command.minShardClockMs(), command.maxShardClockMs());
         if (command.sequence() == channel.getLastSequence()) {
+            SuppliedBlocks.lowerLag(state, mailbox, channel, command.blockedMs());
             long endMs = command.blockEndMs() == 0
                     ? state.clockMs + mailbox.clockOffsetMs
                     : command.blockEndMs() + channel.getOffsetMs();

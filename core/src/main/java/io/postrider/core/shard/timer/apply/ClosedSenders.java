@@ -19,30 +19,28 @@ public final class ClosedSenders {
     /** Returns whether a timer that is pending at {@code timeMs}, here or downstream, may be that of another sender than {@code channel}'s. */
     public static boolean hasPossibleTimer(Mailbox mailbox, Channel channel, long timeMs) {
         List<Channel> channels = mailbox.channels.asList();
-        boolean hasClosedDevice = false;
         for (Channel other :
                 channels.subList(Math.max(0, channels.size() - MAX_SCANNED_CHANNEL_COUNT), channels.size())) {
             if (other.id != channel.id && other.isBound()) {
+                // A console's single message starts timers that belong to no sender.
+                boolean isDevice = other.isClientClosed() || other.getLastSequence() > 1;
                 long delayMs = mailbox.getLongestKnownTimeoutMs()
-                        + (other.isClientClosed() && mailbox.feedsTimers() ? MAX_DOWNSTREAM_DELAY_MS : 0);
-                if (other.getLastStampMs() + other.getOffsetMs() + delayMs > timeMs) {
+                        + (isDevice && mailbox.feedsTimers() ? MAX_DOWNSTREAM_DELAY_MS : 0);
+                if (other.getLastStampMs() + other.getOffsetMs() + delayMs > timeMs
+                        || (isDevice && hasCommittedTimer(mailbox, other))) {
                     return true;
                 }
-                hasClosedDevice |= other.isClientClosed();
             }
         }
         // A repeated close finds its own channel closed.
-        return (!channel.isInput() && mailbox.hasOneInput()) || (hasClosedDevice && hasForeignTimer(mailbox, channel));
+        return !channel.isInput() && mailbox.hasOneInput();
     }
 
-    private static boolean hasForeignTimer(Mailbox mailbox, Channel channel) {
-        int ownHash = SenderHash.hashName(channel.sender.encodedName());
+    private static boolean hasCommittedTimer(Mailbox mailbox, Channel channel) {
+        int senderHash = SenderHash.hashName(channel.sender.encodedName());
         for (Group group : mailbox.groups) {
             if (group.getTimerBytes() > MAX_SCANNED_TIMER_BYTES
-                    || group.getTimers().stream()
-                            .anyMatch(timer -> timer.repeatMs() == 0
-                                    && timer.senderMask() != SenderHash.NONE
-                                    && timer.senderMask() != ownHash)) {
+                    || group.getTimers().stream().anyMatch(timer -> timer.senderMask() == senderHash)) {
                 return true;
             }
         }

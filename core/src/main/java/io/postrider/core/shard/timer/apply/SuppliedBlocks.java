@@ -51,6 +51,20 @@ public final class SuppliedBlocks {
         }
         // The sender may have resumed long before it could reach the cluster.
         mailbox.rewindSelectedStamp(endMs);
+        withdrawBlock(state, mailbox, channel, excessMs);
+    }
+
+    /** Follows a relay whose total lag has fallen to {@code lagMs}, which only the end of a suspension upstream causes. */
+    public static void lowerLag(ShardState state, Mailbox mailbox, Channel channel, long lagMs) {
+        long excessMs = -channel.measureNewBlockMs(lagMs);
+        if (excessMs > 0 && channel.isLink() && mailbox.hasHadSuppliedTimes && state.getFormatVersion() >= 5) {
+            channel.recordBlock(lagMs);
+            mailbox.recordChannelChange(channel.id);
+            withdrawBlock(state, mailbox, channel, excessMs);
+        }
+    }
+
+    private static void withdrawBlock(ShardState state, Mailbox mailbox, Channel channel, long excessMs) {
         if (mailbox.isMerging()) {
             StageApplier.addPostponement(state, mailbox, channel, 0, -excessMs);
         } else {
