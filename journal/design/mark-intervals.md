@@ -21,6 +21,7 @@ met them at another point of its own time, which gave unmarked false alarms, mis
 | Intervals replace `releaseMark` and `Channel.mark` | A dead client's interval has no end. Each extension would change the marks of predicted records, which replicas do not compare. So these two remain as the open intervals. |
 | One list of intervals | Recording a passed one could join a pending one, and change a predicted record too. No event reads `passedMarks`. |
 | The greater mark survives a join | It renews its hops with each pass around a cycle. The one that ends later survives. |
+| A relay's lag marks from its link's last stamp | That stamp was already the one of the message that brought the lag, so the interval was empty. `VerdictTest` found the unmarked false alarm. |
 | A route's mark travels all 31 hops | Each hop would move it to the time of that hop's next send, and mark true alarms long afterwards. |
 
 ## Cost and limits

@@ -332,13 +332,14 @@ public final class AppendApplier {
         if (stamper.readStamp(mailbox, stamp, stampPosition)) {
             boolean hasMark = TimeFlags.getMark(times.flags) != TimeFlags.NO_MARK;
             long previousStampMs = hasMark ? mailbox.getSelectedChannel().getLastStampMs() : 0;
-            mailbox.recordSelectedStamp(stamper.stampMs);
             if (mailbox.isSelectedChannelLink() && stamper.stampMs != 0) {
                 mailbox.getSelectedChannel().mark = TimeFlags.getMark(times.flags);
                 if (!isPredicted) {
                     applyBlock(mailbox, SendStamp.readLagMs(stamp, stampPosition), 0, stamp, stampPosition);
                 }
             }
+            // A block begins after the previous stamp.
+            mailbox.recordSelectedStamp(stamper.stampMs);
             if (mailbox.isMerging() && StageApplier.mustStage(mailbox, times.eventTimeMs, stamper.lastEventTimeMs)) {
                 if (hasMark && state.getFormatVersion() >= 5) {
                     // The messages of other senders can run the timers that are due before this one.

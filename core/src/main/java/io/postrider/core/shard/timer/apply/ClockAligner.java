@@ -188,8 +188,9 @@ public final class ClockAligner {
                 postponePredecessors(state, mailbox, channel, startMs, newMs);
             }
             long totalMs = Math.max(newMs, channel.isLink() ? 0 : blockedMs);
-            long fromMs =
-                    block.hasExactEnd() ? block.endMs() - totalMs : channel.getLastStampMs() + channel.getOffsetMs();
+            long fromMs = Math.min(
+                    block.endMs() - totalMs,
+                    block.hasExactEnd() ? Long.MAX_VALUE : channel.getLastStampMs() + channel.getOffsetMs());
             markBlock(state, mailbox, totalMs, fromMs, block.nextMessageMs());
         } else {
             // Without another sender, an unknown start changes the time of an expiration, but not whether it takes
