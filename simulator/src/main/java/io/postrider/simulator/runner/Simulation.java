@@ -75,6 +75,9 @@ public final class Simulation implements SeededRun {
         scheduler.trace(() -> "faults stop");
         faults.stop();
         if (cluster.getSpec().hasSmallHeap()) {
+            if (scheduler.drawChance(0.5)) {
+                workload.deleteUntilHeapsHaveSpace();
+            }
             cluster.enlargeHeaps();
         }
         workload.finishWork();

@@ -8,8 +8,10 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.MoveGain;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.simulator.check.CheckedCluster;
+import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.harness.SimulatedNode;
 import io.postrider.simulator.history.MailboxHistory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -257,6 +259,23 @@ public final class RandomWorkload {
             beforeAction.run();
             mix.runRandomAction();
         }
+    }
+
+    /** Ends a shortage as the manual says, by deleting mailboxes on the full heaps. */
+    public void deleteUntilHeapsHaveSpace() {
+        handlers.stop();
+        checked.cluster().waitUntilNoProblem(() -> {
+            if (checked.cluster().getNodes().stream()
+                    .filter(SimulatedNode::isRunning)
+                    .allMatch(node -> node.getPages().getHeapBudget().checkSpace() == null)) {
+                return null;
+            }
+            if (cleanupCalls.findPendingCall() == null) {
+                checked.cluster().getCoverage().count("delete in a shortage");
+                cleanupOperator.deleteMailbox(ALL_MAILBOXES, true);
+            }
+            return Map.entry(Property.LIVENESS, "deletes have not ended a heap shortage");
+        });
     }
 
     /** Lets the cluster, now free of faults, finish all work. Half of the seeds then delete everything. */
