@@ -94,6 +94,8 @@ final class CallTracker {
                                         .find());
             case LIMIT_EXCEEDED ->
                 expectedCodes.contains(code)
+                        || (checked.cluster().getSpec().hasSmallHeap()
+                                && String.valueOf(error.getMessage()).contains("; a move can take "))
                         || (String.valueOf(error.getMessage()).contains("MiB of live data")
                                 && (checked.cluster().getSpec().hasSmallHeap()
                                         || checked.cluster().getCoverage().getCount(RandomFaults.HEAP_SHORTAGE) > 0));
