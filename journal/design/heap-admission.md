@@ -47,6 +47,21 @@ A tenth of the seeds have heaps of 256 KiB to 1 MiB, and handlers that grow ever
 **The workload was also made milder.** With items of a 32nd of the heap, 2 of 300 seeds still passed 88% within about 200 ms, partly through the batch defect above. Items are now at most a 64th, and the
 larger size was not tried again. Then 500 seeds had no violation of the bound. `PlantedBugTest` removes the admission, and the checker fails.
 
+In half of these seeds, forced deletes must end the shortage on the full heaps. All then get larger heaps before the check that work finishes, so a group that stays paused by mistake can pass.
+About one small-heap seed in 300 reports a missed alarm after all replicas of a shard have restarted. One such seed was traced to N162, and the other two were not traced.
+
+## Cost
+
+`bench campaign --mailboxes 4000 --rate 60000 --moves-per-minute 300`, with 15 s of warm-up and 15 s measured, on four cores of a busy host. The first two rows ran alternately. All runs were exact and sustained.
+
+| Commit | Messages per CPU second | p99, ms |
+|---|---|---|
+| Before the admission | 24,737, 25,718, 23,314 | 122, 115, 121 |
+| dd66674d, with it | 25,314, 23,928, 24,884 | 186, 247, 180 |
+| 43bd685a, with most later fixes of this and other bugs | 26,794 | 85 |
+
+The CPU time did not change beyond the noise. The p99 was higher in all three runs of the second row, and the cause was not traced. These heaps were below 48%; above that, the cost was not measured.
+
 ## What remains
 
 - Leaders decide concurrently, so work in flight can pass a level (K35). Three leaders that created routes reached 80% instead of 70% before each counted its unapplied growth three times.
