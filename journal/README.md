@@ -45,6 +45,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Handler speed](design/handler-speed.md)
 - [Time slices on saturated cores](design/handler-time-slice.md)
 - [One account for the heap](design/heap-account.md)
+- [One admission against the heap account](design/heap-admission.md)
 - [Heap budget](design/heap-budget.md) (superseded)
 - [Heap expansion near the peak](design/heap-expansion.md)
 - [History: files by mailbox, written when the inbox releases events](design/history-storage.md)
@@ -173,6 +174,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A Java poll whose `get` timed out lost its page](bugs/abandoned-poll.md)
 - [K22, K44, K45, K47, K48, K71: Holes in access control](bugs/access-limits.md)
 - [One read error of a directory ended the agent](bugs/agent-directory-read-error.md)
+- [A restart of an agent without a spool was a silence of its devices](bugs/agent-restart-without-spool-is-silence.md)
 - [A command could end an agent at every start](bugs/agent-unbounded-json.md)
 - [An agent's downtime raised a false alarm behind a relay](bugs/block-in-a-first-upload.md)
 - [N132: A blocked Python `flush` raised a false alarm for another sender](bugs/blocked-python-thread.md)
@@ -184,6 +186,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Concurrent listings of names halted a node](bugs/concurrent-listings.md)
 - [Two waits for timers raised a false alarm in the client's other mailbox](bugs/consecutive-deferrals.md)
 - [Old and copied data directories](bugs/copied-directories.md)
+- [A damaged reading in the spool was a silence of its device](bugs/damaged-reading-is-silence.md)
 - [A dead client caused false alarms for the clients that waited for it](bugs/deferred-client.md)
 - [N130: Concurrent HTTP batches of small readings halted a node](bugs/dense-http-batches.md)
 - [N134: Scripts refused params of exactly `maxNestingDepth`](bugs/depth-of-params.md)
@@ -193,6 +196,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [N143: A field's arrow function has no name in handlers](bugs/field-function-name.md)
 - [A new client counted as dead](bugs/first-poll-after-first-message.md)
 - [The agent sent another device's log](bugs/followed-sibling-log.md)
+- [A node with a full heap kept collecting for minutes](bugs/full-heap-does-not-exit.md)
 - [`send` refused the `$graph` that `tail --bodies` printed](bugs/graph-input.md)
 - [History was lost by one bad byte, or by a drain to small disks](bugs/history-damage-and-drain.md)
 - [`writeTextFile` ignored `{append: true}` and overwrote the file](bugs/ignored-arguments.md)
@@ -202,6 +206,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A client that was blocked for over 30 s got a false alarm](bugs/k10-k62-blocked-client.md)
 - [A backlog hid a silence](bugs/k11-backlog-hides-silence.md)
 - [K116a: `deleteSink` succeeded for a mistyped name or glob](bugs/k116a-mistyped-delete-sink.md)
+- [K117: the heap grows in a long campaign](bugs/k117-campaign-heap-growth.md)
 - [A relay lost the end of a silence](bugs/k12-relay-loses-silence.md)
 - [K129: `deleteMailbox` right after a send threw `UNREAD_MESSAGES` despite a healthy sink](bugs/k129-delete-waits-for-sink.md)
 - [A dead client hid the silence of senders that share a timer](bugs/k13-shared-timer.md)
@@ -288,9 +293,17 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A delete made outputs undeliverable](bugs/n19-undeliverable-outputs.md)
 - [A quorum on one machine](bugs/n2-quorum-on-one-machine.md)
 - [A subscription of format 1 kept messages from the first group](bugs/n20-old-subscription.md)
+- [N201: messages that waited for an absent sender filled every heap](bugs/n201-staged-messages-halt-nodes.md)
+- [N202: nodes that were killed after a bulk move or delete never started again](bugs/n202-restart-after-bulk-move.md)
+- [N203: a repair or drain halted further machines](bugs/n203-repair-overfills-heaps.md)
+- [N204: a moved mailbox with a large stage had no owner](bugs/n204-move-with-large-stage.md)
 - [N205: valid messages to a sink halted each leader in turn](bugs/n205-sink-halts-nodes.md)
 - [A replay of large messages halted each leader](bugs/n206-replay-exhausts-heap.md)
+- [N207: ticks behind a suspended group grew without bound](bugs/n207-ticks-halt-nodes.md)
+- [N208: the routes of outboxes filled the heap](bugs/n208-routes-halt-nodes.md)
+- [N209: one long log line or error for each mailbox filled the heap](bugs/n209-diagnostics-halt-nodes.md)
 - [A rollback erased an expiration](bugs/n21-rollback-erases-alarm.md)
+- [N210: the kept results of control calls filled the heap](bugs/n210-request-results-halt-nodes.md)
 - [A restore released the staged messages (N211, N403)](bugs/n211-staged-message-after-restore.md)
 - [A returning replica deleted the only copy of a history](bugs/n212-returning-replica-deletes-history.md)
 - [A failing replacement took over, and its dead letters repeated effects](bugs/n213-failing-replacement-takes-over.md)
@@ -450,14 +463,39 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [N428: a forward step of a buffered device's clock raised a false alarm](bugs/n428-clock-step-forward.md)
 - [N429: a buffered device with a fast clock got neither an error nor its alarm](bugs/n429-fast-device-clock.md)
 - [N43: a Java handler used the locale of its node](bugs/n43-java-locale.md)
+- [N434: log lines beyond Latin-1 still halted all nodes](bugs/n434-wide-text.md)
+- [N435, N436: in a shortage, a large mailbox could not delete itself or send its first alarm](bugs/n435-n436-shortage-blocks-deletion-and-alarm.md)
+- [N437: staged messages of 1 MiB still halted nodes with G1](bugs/n437-staged-megabytes.md)
+- [N438: concurrent moves reserved the same free heap](bugs/n438-concurrent-arrivals.md)
+- [N439: one staged message for each mailbox blocked the awaited input](bugs/n439-awaited-input-refused.md)
 - [A transitive wait ignored the effects of a mailbox on itself](bugs/n44-own-effects.md)
 - [N446: another sender's block hid the silence of a device that had closed](bugs/n446-closed-device-loses-alarm.md)
+- [N447: an outage during a change of senders still raised an unmarked false alarm](bugs/n447-blocked-change-of-senders.md)
+- [N448: after an agent's clean stop, a partition hid a device's silence](bugs/n448-offline-restart-hides-silence.md)
+- [N449: with a second, shorter timer, a block still hid a closed sender's silence](bugs/n449-second-timer-loses-alarm.md)
 - [Five calls that did not do what they said](bugs/n45-control-calls.md)
 - [The sinks' new HTTP client changed URLs, and rejected some answers with status 200 (N456, N457)](bugs/n456-sink-client-regressions.md)
+- [N458: hanging posts stopped a healthy sink to the same server](bugs/n458-hanging-posts-starve-healthy-sink.md)
+- [N459: after one outage, a slow receiver kept an eighth of its throughput](bugs/n459-slow-receiver-keeps-minimum-window.md)
 - [N46: `send --resume` saved a truncated number](bugs/n46-truncated-number.md)
+- [N460: the reader that a Python client had abandoned took new leases](bugs/n460-abandoned-hosted-reader-takes-leases.md)
+- [N461: a Java reader that queued its pages got only empty lists](bugs/n461-queued-pages-are-always-empty.md)
 - [A snapshot restored one controller copy per mailbox](bugs/n47-controller-copies.md)
+- [Decompressing an old log sent it again](bugs/n476-gunzip-repeats-old-log.md)
+- [A directory that `rsync` mirrors repeated its rotated logs](bugs/n477-rsync-repeats-rotated-logs.md)
+- [A slow sync of the spool was a silence of a followed log](bugs/n478-slow-sync-silences-log.md)
+- [The wait for a renamed log's last line raised a false alarm](bugs/n479-rotation-grace-raises-alarm.md)
 - [The outbox limit ignored the params of effects](bugs/n48-effect-params.md)
+- [After two pauses of a device, its PUBACK timeouts raised false alarms again](bugs/n480-pauses-disable-wait-credit.md)
+- [A link to a dated log took the logs of other devices](bugs/n481-dated-link-target-takes-other-log.md)
+- [A device with two readings per cycle had no period until its third cycle](bugs/n482-paired-readings-lose-period.md)
+- [A replacement with a changed middle counted as a continuation](bugs/n483-fingerprint-skips-changed-middle.md)
+- [The copy of a log without a sent line was lost](bugs/n484-copy-of-unsent-log-is-lost.md)
+- [Rotated logs with day-first dates arrived out of order](bugs/n485-day-first-dates-reorder-logs.md)
+- [A deferred detach removed a group that had been attached again](bugs/n486-deferred-detach-removes-later-attach.md)
+- [A replacement with a later start never took over from a suspended replay](bugs/n487-replacement-never-takes-over.md)
 - [The results of detachGroup were encoded in one array](bugs/n49-detached-results.md)
+- [Moves gave an idle mailbox with retention a backlog](bugs/n492-arrivals-count-as-backlog.md)
 - [A failed detach stayed in effect](bugs/n5-failed-detach.md)
 - [A bulk move of large mailboxes halted the replicas](bugs/n50-bulk-move.md)
 - [setParams had no heap check](bugs/n51-params-in-a-shortage.md)
@@ -519,6 +557,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [N131: Concurrent uploads halted two of three nodes](bugs/partial-frames.md)
 - [N142: A proxy that answers only some unknown keys is copied without its traps](bugs/partial-proxy.md)
 - [A wait threw although it was asked to report](bugs/paused-group-report.md)
+- [A postponed timer repeated its sends after a forced recovery](bugs/postponed-timer-loses-doubt.md)
 - [A postponed timer never expired](bugs/postponed-timer-lost.md)
 - [Python sends to a distant owner slowed down or never finished](bugs/python-distant-owner.md)
 - [A read by time omitted staged messages](bugs/read-by-time.md)
