@@ -45,6 +45,10 @@ public final class Simulation implements SeededRun {
         return checked.cluster().getCoverage();
     }
 
+    public boolean hasSmallHeap() {
+        return checked.cluster().getSpec().hasSmallHeap();
+    }
+
     @Override
     public void run() {
         SimulatedCluster cluster = checked.cluster();

@@ -55,7 +55,7 @@ class PlantedBugTest {
     void growthWithoutAdmissionExhaustsAHeap() throws Exception {
         Patch patch = new Patch("core.shard.term.HeapAdmission", "if (isUnrestricted(growthBytes)) {", "if (true) {");
 
-        assertThat(findViolation("random seeds", "HEAP", List.of(patch))).startsWith("HEAP");
+        assertThat(findViolation("small-heap seeds", "HEAP", List.of(patch))).startsWith("HEAP");
     }
 
     @Test

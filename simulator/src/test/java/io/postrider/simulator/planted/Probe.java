@@ -32,6 +32,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** Runs one script with one checker, or all. Only strings pass between it and the test, which has another class loader. */
 public final class Probe {
@@ -52,6 +53,7 @@ public final class Probe {
         try {
             switch (script) {
                 case "random seeds" -> runSeeds(properties);
+                case "small-heap seeds" -> runSmallHeapSeeds(properties);
                 case "leader returns" -> returnIsolatedLeader(new Scenario(1, Scenario.createSpec(3), properties));
                 case "delayed heartbeats",
                         "delayed heartbeats beside a console",
@@ -130,6 +132,15 @@ public final class Probe {
         for (long seed = 0; seed < SEED_COUNT; seed++) {
             new Simulation(seed, properties).run();
         }
+    }
+
+    /** Runs as many seeds as {@link #runSeeds}, of which only a tenth can fill a heap. */
+    private static void runSmallHeapSeeds(Set<Property> properties) {
+        LongStream.iterate(0, seed -> seed + 1)
+                .mapToObj(seed -> new Simulation(seed, properties))
+                .filter(Simulation::hasSmallHeap)
+                .limit(SEED_COUNT)
+                .forEach(Simulation::run);
     }
 
     /** An isolated leader proposes a chain of commits, another leader commits its own, and the first leads again. */
