@@ -131,6 +131,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Baseline](measurements/baseline.md)
 - [A census of a site's frames, entries and flushes](measurements/census.md)
 - [The Java client's cost per message](measurements/client-cost.md)
+- [What the first fixes after 0.7.0 cost, and what the checks found](measurements/cost-of-the-first-fixes.md)
 - [Creations with their own params](measurements/creations-with-params.md)
 - [Faults on one-core machines](measurements/faults-on-small-machines.md)
 - [Final check of the promises of 0.7.0](measurements/final-check-0.7.0.md)

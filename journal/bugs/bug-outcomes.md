@@ -130,7 +130,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N123 | Fixed | [`defineGroup` reported a syntax error for a template literal](template-literals.md) |
 | N124 | Fixed in part | [`sendMessage` bypassed a new `allowSender` veto](send-message-veto.md) |
 | N125 | Fixed | [`deleteDeadLetters` returned 0 for unlisted letters](unlisted-dead-letters.md) |
-| N126 | Fixed | [A Java poll whose `get` timed out lost its page](abandoned-poll.md) |
+| N126 | Fixed in part | [A Java poll whose `get` timed out lost its page](abandoned-poll.md) |
 | N127 | Changed, and not run under systemd | [systemd stopped a node when only a worker was killed](systemd-oom-policy.md) |
 | N128 | Fixed in part | [Moves kept a message waiting for 112 s](n128-moves-extend-deferral.md) |
 | N129 | Fixed | [A signal handler's `flush` or `close` stranded a Python message](signal-handler-in-send.md) |
@@ -161,7 +161,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N165 | Fixed | [A full stage and a control effect deadlock](logical-time-random-seeds.md) |
 | N166 | Fixed | [A first group runs retained messages unsorted](logical-time-random-seeds.md) |
 | N170 | Fixed | [An agent admitted a revoked token once more](../measurements/independent-check-of-history-and-devices.md#open). Each connection now waits up to 3 s for the check. |
-| N172 | Open | [A call with a glob can undo a concurrent deletion](../design/glob-subscriptions.md#limits) |
+| N172 | Fixed | [A call with a glob can undo a concurrent deletion](../design/glob-subscriptions.md#limits) |
 | K1 | Fixed in part | [A snapshot overwrote a second history](k1-overwritten-divergence.md) |
 | K2 | Fixed in part | [A stale copy served until the reconciliation](k2-stale-copy-as-second-owner.md) |
 | K3 | Fixed | [`send --resume` skipped lines that were never saved](k3-resume-under-another-name.md) |
@@ -266,6 +266,20 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | | Fixed | [A leader kept the heap charge of briefcases that had left](stale-briefcase-charge.md) |
 | | Fixed | [An opening waited for ever for the shard of another client](usage-query-timeout.md) |
 
+## Bugs of 0.7.0
+
+Testers (models) found N201 to N329 in 0.7.0, and those from N401 in it or in its fixes. The [index](../README.md) lists their files by id.
+
+| Outcome | Ids |
+|---|---|
+| Fixed in part | N219, N223, N234, N261, N265 (N489, N491), N288, N303, N306, N324, N401, N419, N483 |
+| Open, no time | N256, N289, N291, N292, N298, N314, N327, N328, N430, N433, K102, K117 |
+| Open, attempt failed | N484, and [K18 and N86](k18-undetected-java-state.md#a-failed-attempt-refusals-for-new-code) |
+| Argued to be undecidable | K109 |
+| Fixed | The other ids from N201, and K100, K101, K116a, K129 and N141. Each file names its limits. |
+
+The other older bugs have had no new attempt.
+
 ## Contradictions in the manual
 
 Fifteen pairs of statements contradicted each other, such as where a first subscription starts, and whether a forced delete runs `onDetach`.
@@ -281,11 +295,10 @@ Most were read in the code, and not reproduced.
 - K18: a field that one briefcase class uses both as a ring's index and as an unwritten counter. With over 32 Java codes whose rings hold equal values, a worker reloads classes at each commit, and is 7 times slower.
 - N73: an equal body under a used sequence counts as a retry. Nothing can tell the two apart.
 - N82: offsets repeat if the clocks were set back too. A restore can go unnoticed if, in addition, its first leader fails at once.
-- K16: a package's setting in a variable of an inner block or a getter, or one that only an alias changes, is not compared.
+- K16: a setting in a block inside one of the user's own functions is not compared.
 - N86: a stored cache of an unknown shape that gains a function fails the run.
 - N103: a change whose repeat takes over 30 s can starve behind continuous changes of the same mailbox. At a round trip of 2.6 s, `setParams` times out on a mailbox that moves every 0.5 s, as in 0.5.0.
 - N132: the CPU time of blocked Python senders grows with the square of their number. 400 used 1.1 cores, and 0.45 with 0.5.0.
-- N141: `GET /v1/status` fetches the params of the hottest mailboxes without a reservation.
 - K2: a second forced recovery of a shard can undo a lost deletion that followed a lost move.
 - K45: the holder of the node key can run a false node that confirms a false list of voters.
 - K76: the benchmark's gate tolerates a timer that is 10 s late.
