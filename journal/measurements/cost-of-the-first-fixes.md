@@ -31,6 +31,11 @@ Nearly all other failures are a needless `'blockedClient'` after an outage. The 
 
 The first version of the oracle was wrong in three ways. A restarted node must observe a dead client's silence again, supplied times are on the wall clock's scale, and a crash at the end excused no earlier silence. It has no cycles, suspended relays, sites or agents yet.
 
+## Random seeds and faults
+
+At 9b1e2949, `bin/simulate --seed 92000000 --count 6000` passes 5,997 seeds. The three others are not traced: 92003563 has a missed alarm, 92005040 fails another check of a timer, and in 92004261 the exclusive readers do not drain a mailbox.
+Two runs of `bench faults` for 90 s, with 17 and 15 faults, kept all five promises.
+
 ## Attacks on the fixes
 
-Six testers (models) attacked the fixes for about 30 minutes each, and found 37 bugs, of which 23 were regressions. No tester has attacked the repairs of those.
+Six testers (models) attacked the fixes for about 30 minutes each, and found 37 bugs, of which 24 were regressions. No tester has attacked the repairs of those.
